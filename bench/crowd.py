@@ -67,7 +67,7 @@ class Bench:
         self.relays = [relay.pid for relay in self.network.relays() if relay.pid]
         self.hosts = [self.start_host(each) for each in own]
         for host in self.hosts if options.hosts > 1 else []:
-            eventually(lambda: len(host.status()["services"][0]["instances"]) == options.hosts)
+            eventually(lambda: len(host.status()["services"][0]["instances"]) == len(own))
 
     def spawn(self, *command: object, **more: Any) -> subprocess.Popen[bytes]:
         process = self.lab.enter_context(subprocess.Popen([str(it) for it in command], **more))
@@ -142,6 +142,8 @@ def main() -> None:
     options = parser.parse_args()
     if options.hosts * options.cores >= len(os.sched_getaffinity(0)):
         parser.error("the hosts would leave no core for the network")
+    # The authorities' test downloads would count as the cost of visits.
+    os.environ["LANTERNHOUSE_MEASURE"] = "0"
     with tempfile.TemporaryDirectory() as folder, Lab(Path(folder)) as lab:
         bench = Bench(lab, options)
         for rate in options.rates:

@@ -52,7 +52,8 @@ endif()
 function(use_aws_lc)
   if(aws_lc)
     set(crypto ${PROJECT_SOURCE_DIR}/src/crypto)
-    set_source_files_properties(${crypto}/dh.cpp ${crypto}/kem_aws_lc.cpp ${crypto}/kem_openssl.cpp
+    set_source_files_properties(
+        ${crypto}/dh.cpp ${crypto}/gcm_aws_lc.cpp ${crypto}/kem_aws_lc.cpp ${crypto}/kem_openssl.cpp
         PROPERTIES INCLUDE_DIRECTORIES ${aws_lc}/include COMPILE_DEFINITIONS LH_AWS_LC
         SKIP_PRECOMPILE_HEADERS ON)
   endif()

@@ -28,6 +28,8 @@ class Key {
 
 // From OpenSSL, which runs anywhere.
 std::unique_ptr<Key> expand(Mode mode, const Secret& key);
+// From AWS-LC, which expands a key in half the time and one allocation. Null in a build without it.
+std::unique_ptr<Key> expand_gcm_aws_lc(const Secret& key);
 // From libgcrypt, whose OCB is quicker. Null unless this is an x86-64 with AES instructions.
 std::unique_ptr<Key> expand_ocb_x86(const Secret& key);
 

@@ -65,7 +65,7 @@ void Cipher::advance(std::size_t size) {
 aead::Key& Cipher::expand() {
   if (expanded_) return *expanded_;
   const bool bulk = passed_ >= kBulkAfter;
-  if (bulk) expanded_ = aead::expand_ocb_x86(key_);
+  expanded_ = bulk ? aead::expand_ocb_x86(key_) : aead::expand_gcm_aws_lc(key_);
   if (!expanded_) expanded_ = aead::expand(bulk ? aead::Mode::kOcb : aead::Mode::kGcm, key_);
   return *expanded_;
 }

@@ -25,7 +25,7 @@ std::array<Secret, Count> hkdf(const Secret& chain, ByteSpan input) {
 template <class Key = DhPublic>
 Key key_at_front(ByteSpan bytes) {
   Key key;
-  std::ranges::copy(bytes.first(sizeof(Key)), key.bytes.begin());
+  std::copy_n(bytes.first(sizeof(Key)).data(), sizeof(Key), key.bytes.data());
   return key;
 }
 

@@ -56,6 +56,9 @@ class Channel {
   // The owner keeps this many bytes of an unfinished message, which count against the budget.
   void keep(std::size_t bytes);
 
+  // Its owner has nothing to free in `on_rest`, so it takes no share of the memory for that.
+  void never_rest() { rests_ = false; }
+
   // From now on, while it is quiet, its cells leave before those of other channels.
   void send_first() { sends_first_ = true; }
 
@@ -99,6 +102,7 @@ class Channel {
   Tracer::Label label_{};
   bool has_cause_ = false;
   bool sends_first_ = false;
+  bool rests_ = true;
   std::optional<NodeId> peer_;
   CellQueue queue_;
   std::uint32_t credit_ = Window::kFirst;

@@ -136,7 +136,7 @@ bool Link::can_open() const { return has_ids_left() && channels_.size() < Links:
 
 std::unique_ptr<Channel> Link::open(Topic topic) {
   auto channel = std::make_unique<Channel>(this, next_id_, topic);
-  channels_.emplace(next_id_, channel.get());
+  channels_.add(next_id_, *channel);
   ++links_.channel_count_;
   next_id_ += 2;
   await_answer();
@@ -267,14 +267,7 @@ void Link::detach(Channel& channel) {
   keep(channel, 0);
   channels_.erase(channel.id_);
   --links_.channel_count_;
-  if (last_found_ == &channel) last_found_ = nullptr;
   channel.link_ = nullptr;
-}
-
-Channel* Link::find(std::uint32_t id) {
-  if (last_found_ != nullptr && last_found_->id_ == id) return last_found_;
-  const auto found = channels_.find(id);
-  return found == channels_.end() ? nullptr : last_found_ = found->second;
 }
 
 }  // namespace lh

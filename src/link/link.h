@@ -1,7 +1,7 @@
 #pragma once
 
-#include "base/hash_map.h"
 #include "link/channel.h"
+#include "link/channel_table.h"
 #include "link/flight.h"
 #include "link/frame_stream.h"
 #include "link/link_handshake.h"
@@ -91,7 +91,7 @@ class Link final : public Flight::Member, public std::enable_shared_from_this<Li
   bool may_follow(std::uint32_t id);
   bool receive_notices(ByteSpan body);
   bool receive_notice(Notice notice);
-  Channel* find(std::uint32_t id);
+  Channel* find(std::uint32_t id) { return channels_.find(id); }
 
   void enqueue(Channel& channel);
   void release(Channel& channel, std::size_t cells, std::size_t backlog);
@@ -158,8 +158,7 @@ class Link final : public Flight::Member, public std::enable_shared_from_this<Li
   Quickest quickest_;
   std::vector<std::function<void(bool)>> probes_;
 
-  HashMap<std::uint32_t, Channel*> channels_;
-  Channel* last_found_ = nullptr;
+  ChannelTable channels_;
   // The channels on which the peer follows the roster, among some that have ended.
   std::array<std::uint32_t, 4> following_{};
   std::uint32_t next_id_;

@@ -74,7 +74,7 @@ bool Link::receive_open(std::uint32_t id, std::uint8_t topic, CellBody body) {
   }
   auto made = std::make_unique<Channel>(this, id, std::nullopt);
   if (Topic{topic} == Topic::kCircuit) made->idle_sweeps_ = 0;
-  channels_.emplace(id, made.get());
+  channels_.add(id, *made);
   ++links_.channel_count_;
   (*accept)(std::move(made));
   Channel* channel = find(id);
@@ -85,7 +85,7 @@ bool Link::receive_open(std::uint32_t id, std::uint8_t topic, CellBody body) {
 // Every follower is sent every entry, for nothing, so one connection may not stand for thousands.
 bool Link::may_follow(std::uint32_t id) {
   auto* const place = std::find_if(following_.begin(), following_.end(),
-                                   [this](std::uint32_t old) { return !channels_.contains(old); });
+                                   [this](std::uint32_t old) { return find(old) == nullptr; });
   if (place != following_.end()) *place = id;
   return place != following_.end();
 }

@@ -47,7 +47,7 @@ void Links::recycle(CellQueue& queue, std::size_t cells) {
 
 void Links::wake(Channel& channel) {
   if (channel.idle_sweeps_) channel.idle_sweeps_ = 0;
-  if (!channel.awake_) channel.awake_ = awake_.insert(awake_.end(), &channel);
+  if (channel.rests_ && !channel.awake_) channel.awake_ = awake_.insert(awake_.end(), &channel);
 }
 
 void Links::leave_awake(Channel& channel) {

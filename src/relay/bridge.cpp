@@ -6,7 +6,10 @@ Bridge::Bridge(Side first, Side second, std::size_t size)
     : sides_{std::move(first), std::move(second)},
       own_cells_{sides_[0].channel->queued(), sides_[1].channel->queued()},
       size_(size) {
-  for (const Side& side : sides_) side.channel->set_owner(*this);
+  for (const Side& side : sides_) {
+    side.channel->set_owner(*this);
+    if (!side.ciphers) side.channel->never_rest();
+  }
 }
 
 std::size_t Bridge::index_of(const Channel& channel) const {

@@ -3,6 +3,7 @@
 
 int main(int argc, char** argv) {
   using namespace lh::crowd;
-  return lh::run_command({visit_command(), host_command(), site_command(), found_command(), address_command()},
-                         {argv + 1, argv + argc});
+  return lh::run_command(
+      {visit_command(), host_command(), site_command(), found_command(), address_command()},
+      {argv + 1, argv + argc});
 }

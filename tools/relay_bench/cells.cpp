@@ -44,7 +44,8 @@ class Sender final : Channel::Owner {
 
 struct Source : Node {
   explicit Source(Loop& loop) : Node(loop) {
-    links.serve(Topic::kCircuit, [this](auto channel) { senders.emplace_back(std::move(channel)); });
+    links.serve(Topic::kCircuit,
+                [this](auto channel) { senders.emplace_back(std::move(channel)); });
   }
   std::list<Sender> senders;
 };
@@ -105,7 +106,8 @@ struct Sink : Node {
   Sink(Loop& loop, const Peer& relay, std::size_t circuits, std::size_t sources, Counts& counts)
       : Node(loop) {
     while (receivers.size() < circuits) {
-      receivers.emplace_back(links.open(relay, Topic::kCircuit), receivers.size() % sources, counts);
+      receivers.emplace_back(links.open(relay, Topic::kCircuit), receivers.size() % sources,
+                             counts);
     }
   }
   std::list<Receiver> receivers;

@@ -55,7 +55,8 @@ int run(const Arguments& arguments) {
     askers.emplace_back(relay.peer(), key.public_key(), counts);
   }
   const auto [rate, cores] = measure(relay.thread(), counts, 1000, arguments["for"].duration());
-  print_line(fmt::format("{:.0f} handshakes a second on {:.2f} cores, or {:.0f} on one", rate, cores, rate / cores));
+  print_line(fmt::format("{:.0f} handshakes a second on {:.2f} cores, or {:.0f} on one", rate,
+                         cores, rate / cores));
   return 0;
 }
 

@@ -20,9 +20,10 @@ double cpu_seconds(std::jthread& thread) {
 
 Node::Node(Loop& loop)
     : links(loop, {.identity = key, .memory = Relay::Options().memory}),
-      peer{key.public_key(), {links.listen(*Endpoint::parse("127.0.0.1:0"))}} {}
+      peer{key.public_key(), std::vector{links.listen(*Endpoint::parse("127.0.0.1:0"))}} {}
 
-Measured measure(std::jthread& relay, const Counts& counts, std::uint64_t warm_up, Duration length) {
+Measured measure(std::jthread& relay, const Counts& counts, std::uint64_t warm_up,
+                 Duration length) {
   while (counts.right < warm_up && counts.wrong == 0) std::this_thread::sleep_for(10ms);
   const auto began = std::chrono::steady_clock::now();
   const std::uint64_t before = counts.right;
@@ -30,7 +31,8 @@ Measured measure(std::jthread& relay, const Counts& counts, std::uint64_t warm_u
   std::this_thread::sleep_for(length);
   if (counts.wrong > 0) throw Error("the relay ended a circuit, or sent something wrong");
   const double seconds = in_seconds(std::chrono::steady_clock::now() - began);
-  return {static_cast<double>(counts.right - before) / seconds, (cpu_seconds(relay) - cpu) / seconds};
+  return {static_cast<double>(counts.right - before) / seconds,
+          (cpu_seconds(relay) - cpu) / seconds};
 }
 
 std::vector<Option> common_options() {

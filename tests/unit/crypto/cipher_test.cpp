@@ -51,6 +51,13 @@ TEST(Gcm, AgreesWithLibsodium) {
   }
 }
 
+TEST(Gcm, BothLibrariesGiveTheSameBytes) {
+  const Secret key = Secret::generate();
+  const auto fast = aead::expand_gcm_aws_lc(key);
+  if (!fast) GTEST_SKIP() << "this build uses only OpenSSL";
+  expect_same_bytes(*fast, *aead::expand(aead::Mode::kGcm, key));
+}
+
 TEST(Ocb, BothLibrariesGiveTheSameBytes) {
   const Secret key = Secret::generate();
   const auto fast = aead::expand_ocb_x86(key);

@@ -101,6 +101,34 @@ TEST_F(LinksTest, GivesBackTheCellsOfABurst) {
   EXPECT_TRUE(run_until(loop_, [&] { return client_.spare_cells() <= 10; }));
 }
 
+TEST_F(LinksTest, ChannelsWithNoKeysDoNotMakeOthersGiveUpTheirs) {
+  struct Resting final : Channel::Owner {
+    void on_cell(Channel& /*channel*/, CellBody /*body*/) override { ++cells; }
+    void on_ended(Channel& /*channel*/) override {}
+    void on_rest(Channel& /*channel*/) override { ++rests; }
+    std::size_t cells = 0;
+    std::size_t rests = 0;
+  } owner;
+  Echo echo(loop_);
+  // Room for the keys of 64.
+  Links links(loop_, {.memory = 4 << 20});
+  std::vector<std::unique_ptr<Channel>> channels;
+  const auto use = [&](int count, bool has_keys) {
+    for (int i = 0; i < count; ++i) {
+      Channel& channel = *channels.emplace_back(links.open(echo.peer, Topic::kCatchUp));
+      channel.set_owner(owner);
+      if (!has_keys) channel.never_rest();
+      channel.append_message(noise_of(1));
+    }
+    EXPECT_TRUE(run_until(loop_, [&] { return owner.cells == channels.size(); }));
+  };
+  use(64, true);
+  use(64, false);
+  EXPECT_EQ(owner.rests, 0U);
+  use(1, true);
+  EXPECT_EQ(owner.rests, 1U);
+}
+
 TEST_F(LinksTest, SendsABatchThatAlmostFillsItsBuffer) {
   Echo echo(loop_);
   std::list<Caller> callers;
