@@ -45,6 +45,7 @@ system_unit(host serve
 install(FILES systemd/lanternhouse-client.service DESTINATION lib/systemd/user)
 install(FILES systemd/lanternhouse-run@.service DESTINATION lib/systemd/system)
 install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME lanternhouse.conf)
+install(FILES systemd/modules-load.conf DESTINATION lib/modules-load.d RENAME lanternhouse.conf)
 install(FILES systemd/tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME lanternhouse.conf)
 
 # The notices of all that is compiled in, from the very packages that it came from.

@@ -36,13 +36,14 @@ class Fabric(ExitStack):
         self.enter_context(self._switch)
         self._apply()
         addresses = local_addresses(len(self._groups))
+        congestion = ("lock " if scenario.rig.lock_congestion else "") + scenario.congestion
         for i, (network, address) in enumerate(zip(self.networks, addresses)):
             hub.shell(f"ip link set port{i} netns {network.path}")
             network.shell(
                 f"ip link set port{i} up mtu {scenario.mtu} txqueuelen 20000",
                 f"ip address add {address}/32 dev port{i}",
                 # As a route's setting, it holds for this namespace alone.
-                f"ip route add 10.0.0.0/16 dev port{i} congctl {scenario.congestion}",
+                f"ip route add 10.0.0.0/16 dev port{i} congctl {congestion}",
             )
 
     @contextmanager

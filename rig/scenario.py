@@ -169,6 +169,7 @@ class Distance:
 class Options:
     slice_s: int = 10
     rules: list[str] = field(default_factory=list)
+    lock_congestion: bool = False
     disk_mib: int = 1024
     port: int = 9400
     flags: dict[Role, list[str]] = field(default_factory=dict)

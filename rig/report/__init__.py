@@ -98,7 +98,8 @@ def _shortfalls(
 ) -> Iterator[str]:
     """Conditions and load that were asked for and not given."""
     sockets = report["congestion_of_sockets"]
-    if not timeline.run["shaped"] and sockets and scenario.congestion not in sockets:
+    allowed = {scenario.congestion} | (set() if scenario.rig.lock_congestion else {"bbr"})
+    if not timeline.run["shaped"] and sockets and not allowed & set(sockets):
         yield f"the machines use {', '.join(sockets)}, and not {scenario.congestion}"
     # A client that is dead cannot count what it was to offer.
     harmed = [each for each in timeline.outages if each["action"] not in ("cut", "throttle")]

@@ -123,6 +123,7 @@ Json Daemon::health() const { return completed(role_health ? role_health() : rol
 Json Daemon::completed(const Json& of_role) const {
   Json answer{{"role", role_}, {"version", LH_VERSION}, {"pid", getpid()}};
   answer.update(of_role);
+  answer["congestion_control"] = loop_.congestion_control();
   if (const auto trouble = disk_ ? disk_->trouble() : std::nullopt) {
     answer.update({{"healthy", false}, {"trouble", *trouble}});
   }

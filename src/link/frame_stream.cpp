@@ -23,6 +23,7 @@ FrameStream::FrameStream(std::unique_ptr<Socket> socket, CipherPair ciphers)
     : socket_(std::move(socket)), ciphers_(std::move(ciphers)) {
   count_sent(0, {});
   socket_->keep_alive(kKeepAlive);
+  socket_->tolerate_loss();
 }
 
 void FrameStream::watch_closely(bool closely) {

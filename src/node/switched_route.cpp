@@ -43,6 +43,9 @@ class SwitchedRoute::Connection final : public Socket, private Member {
   void reset_on_close(bool on) override {
     if (socket_) socket_->reset_on_close(on);
   }
+  void tolerate_loss() override {
+    if (socket_) socket_->tolerate_loss();
+  }
   void limit_unsent(std::size_t bytes) override {
     if (socket_) socket_->limit_unsent(bytes);
   }

@@ -91,6 +91,8 @@ class Socket {
   // These are for TCP, and do nothing to a Unix socket.
   // It takes no more while that many bytes have not yet left.
   virtual void limit_unsent(std::size_t bytes) = 0;
+  // Chooses a congestion control that stays quick when packets are lost, if there is one.
+  virtual void tolerate_loss() {}
   // Checks that the peer is still there, after that long a silence, and then as often or more.
   static constexpr std::chrono::seconds kLongestProbeGap{75};
   virtual void keep_alive(std::chrono::seconds idle) = 0;

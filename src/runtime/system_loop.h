@@ -42,6 +42,9 @@ class SystemLoop : public Loop, public DiskHold {
   std::unique_ptr<Socket> adopt(int descriptor);
   // Of our own network namespace.
   LocalReaders& local_readers();
+  // What the last socket that was to tolerate loss got, or else what the first is likely to get.
+  std::string congestion_control() const;
+  void note_congestion_control(std::string name) { congestion_control_ = std::move(name); }
 
   // Returns after `stop`, and may then be called again.
   void run();
@@ -63,6 +66,7 @@ class SystemLoop : public Loop, public DiskHold {
 
   struct State;
   std::unique_ptr<State> state_;
+  std::string congestion_control_;
 };
 
 // Owns a descriptor, and runs a task once when it is ready. The kernel is told only when the kinds

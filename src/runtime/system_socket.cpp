@@ -9,6 +9,7 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include "runtime/congestion_control.h"
 #include "runtime/local_readers.h"
 #include "runtime/raw_address.h"
 
@@ -153,6 +154,10 @@ class SystemSocket final : public Socket {
   void reset_on_close(bool on) override { set_reset_on_close(descriptor(), on); }
   void limit_unsent(std::size_t bytes) override {
     set_option(descriptor(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, static_cast<int>(bytes));
+  }
+  void tolerate_loss() override {
+    const auto there = remote();
+    if (there && !there->is_loopback()) loop_.note_congestion_control(prefer_bbr(descriptor()));
   }
   void keep_alive(std::chrono::seconds idle) override {
     set_option(descriptor(), IPPROTO_TCP, TCP_KEEPIDLE, static_cast<int>(idle.count()));
@@ -361,6 +366,10 @@ std::unique_ptr<Socket> SystemLoop::adopt(int descriptor) {
 
 bool SystemLoop::has_route(const Endpoint& to) const {
   return route_mtu(RawAddress(to)).has_value();
+}
+
+std::string SystemLoop::congestion_control() const {
+  return congestion_control_.empty() ? best_congestion_control() : congestion_control_;
 }
 
 bool can_dial_from(const Endpoint& source) {

@@ -232,6 +232,8 @@ def test_a_run_here_makes_its_faults_and_misses_an_impossible_goal(tmp_path):
     assert report["faults"]["kill"] == 1 and report["faults"]["cut"] > 5
     assert report["groups"]["all"]["served"] and report["network"]["data_packets"]
     assert report["congestion"] == "cubic" and report["promises"]["logs"]["checked"]
+    if "bbr" in open("/proc/sys/net/ipv4/tcp_allowed_congestion_control").read():
+        assert report["congestion_of_sockets"]["bbr"], "links choose their own"
     assert report == report_of("report", tmp_path / "events.jsonl.xz")
 
 
