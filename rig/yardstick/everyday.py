@@ -16,6 +16,7 @@ from harness.system import memory_mib
 from harness.visits import Service, Visit, outcomes, percentile, summary
 
 from .adapter import Lanternhouse, status_of
+from .browse import browse
 from .inside import inside
 
 Result = dict[str, Any]
@@ -70,6 +71,13 @@ def page(setup: Setup) -> Result:
             "whole_s": spread([sum(times) for times in pages]),
             **{name: spread(times) for name, times in zip(names, zip(*pages))},
         }
+
+
+def series(setup: Setup) -> Result:
+    """Five connections on one session, each as soon as the last has ended."""
+    with running(setup, "uniform") as rig:
+        clients, services = rig.populate(clients=10, hosts=2)
+        return {str(n): summary(rig.visit(clients, services, rate=100)) for n in range(1, 6)}
 
 
 def start(setup: Setup) -> Result:
@@ -206,5 +214,6 @@ def _total(rig: Rig, role: str, *path: str) -> float:
 
 
 SCENARIOS: dict[str, Callable[[Setup], Result]] = {
-    case.__name__: case for case in (upload, page, start, dead, rare, again, mixed, inside)
+    case.__name__: case
+    for case in (upload, page, series, start, dead, rare, again, mixed, inside, browse)
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/backoff.h"
 #include "directory/instances.h"
 
 namespace lh {
@@ -12,6 +13,9 @@ constexpr Duration kResumePause = 1s;
 // After this the host may have been replaced unnoticed. A request that left with its Open could not
 // then be sent to the new one.
 constexpr Duration kTrustedFor = 10s;
+// Between searches for a second circuit, which cannot help if a guard is what is slow.
+constexpr Duration kFirstSearchGap = 5s;
+constexpr Duration kLongestSearchGap = 5min;
 
 }  // namespace
 
@@ -55,7 +59,8 @@ void Contact::remove(Call& call) {
   if (const auto stream = std::exchange(call.stream_, std::nullopt)) tunnel_->reset(*stream);
   call.contact_ = nullptr;
   if (first_ == &call) first_ = nullptr;
-  if (std::exchange(call.asking_, false)) std::ranges::replace(asking_, &call, nullptr);
+  if (std::exchange(call.asking_, false))
+    std::ranges::find(asking_, &call, &Question::call)->call = nullptr;
   calls_.remove(&call);
   if (calls_.empty()) settle_soon();
 }
@@ -80,7 +85,11 @@ void Contact::met(Meeting& meeting) {
   home_ = *visit_->descriptor();
   note_instances(home_);
   tunnel_ = visits_.open_session(visitor_.service, meeting);
-  tunnel_->on_idle = [this] { settle_soon(); };
+  tunnel_->on_idle = [this] {
+    second_visit_.reset();
+    settle_soon();
+  };
+  tunnel_->on_slow = [this] { seek_second_circuit(); };
   tunnel_->on_needs_circuit = [this] { resume(); };
   tunnel_->on_promise = [this](bool given) { answered(given); };
   tunnel_->on_recovered = [this] { stop_resuming(); };
@@ -142,6 +151,8 @@ void Contact::resume() {
     return;
   }
   resuming_ = true;
+  leases_.clear();
+  second_visit_.reset();
   retry_.stop();
   visit_ = visits_.start({visitor_}, tunnel_->ticket(), nullptr, way_back(), {.only = instance_});
   visit_->on_newer = [this](const Fetched& descriptor) {
@@ -169,6 +180,20 @@ void Contact::stop_resuming() {
   resuming_ = false;
   retry_.stop();
   visit_.reset();
+}
+
+// It is a hedge, so a client makes none while its own line or the network is what is full.
+void Contact::seek_second_circuit() {
+  if (resuming_ || second_visit_ || now() < next_search_) return;
+  if (!visits_.origin().may_hedge(other(colour_of(visitor_.service)))) return;
+  next_search_ = now() + doubled(kFirstSearchGap, searches_++, kLongestSearchGap);
+  second_visit_ =
+      visits_.start({visitor_}, tunnel_->ticket(), nullptr, way_back(), {.only = instance_});
+  second_visit_->on_met = [this](Meeting& meeting) {
+    second_visit_.reset();
+    tunnel_->add_circuit(std::move(meeting.circuit), std::move(meeting.established));
+  };
+  second_visit_->on_failed = [this](const Failure& /*failure*/) { second_visit_.reset(); };
 }
 
 void Contact::settle_soon() {
@@ -202,20 +227,31 @@ void Contact::serve(Call& call) {
   if (!tunnel_->accepts_streams()) return strand(call);
   const std::uint16_t port = call.destination_.port;
   if (visits_.quick_connect() && open_port_ == port && !resuming_) return confirm(call);
-  const bool trusted = !resuming_ && !shares_ && now() - heard_ < kTrustedFor;
+  const bool fresh = now() - heard_ < kTrustedFor;
+  const bool trusted =
+      !resuming_ && !shares_ && (fresh || (call.retries_by_itself && !has_others_));
   const Bytes request = trusted && call.early_bytes ? call.early_bytes() : Bytes();
-  if (!has_others_ || !request.empty()) return open(call, request);
-  only_asking_ = only_asking_ || tunnel_->idle();
-  call.asking_ = true;
-  asking_.push_back(&call);
-  tunnel_->ask(port);
+  if (!request.empty()) return open(call, request);
+  if (has_others_) {
+    only_asking_ = only_asking_ || tunnel_->idle();
+    call.asking_ = true;
+    return ask(&call, port);
+  }
+  const bool leased = !resuming_ && open_port_ == port && leases_.take(port, now());
+  if (reused() && leases_.count(now()) + asking_.size() < Leases::kMost) ask(nullptr, port);
+  leased ? confirm(call) : open(call, {});
+}
+
+void Contact::ask(Call* call, std::uint16_t port) {
+  asking_.push_back({call, {port, now()}});
+  tunnel_->ask(port, call != nullptr);
 }
 
 void Contact::answered(bool promised) {
   heard_ = now();
-  Call* const call = asking_.front();
+  const auto [call, lease] = asking_.front();
   asking_.pop_front();
-  if (call == nullptr) return;
+  if (call == nullptr) return promised ? leases_.add(lease) : leases_.clear();
   call->asking_ = false;
   if (!tunnel_->accepts_streams()) return strand(*call);
   if (!promised) return open(*call, call->early_bytes ? call->early_bytes() : Bytes());

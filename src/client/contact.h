@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/call.h"
+#include "client/leases.h"
 #include "client/visits.h"
 
 namespace lh {
@@ -10,7 +11,8 @@ namespace lh {
 //
 // A call is confirmed only on the host's word: the greeting for one call, and Promise or Opened for
 // each of the others. One that waits can move to another session, unless a backend may have it. So
-// where a service has other instances, a call asks for a promise before it opens a stream.
+// where a service has other instances, a call asks for a promise before it opens a stream. Where
+// it has none, each call after the first asks for one ahead, for the next.
 class Contact {
  public:
   Contact(Visits& visits, const Visitor& visitor);
@@ -39,6 +41,12 @@ class Contact {
   void attach(Call& call, std::unique_ptr<Pipe> pipe, ByteSpan to_socket, ByteSpan already_read);
 
  private:
+  struct Question {
+    // Null if it was asked ahead, or its call has left.
+    Call* call = nullptr;
+    Leases::Lease lease;
+  };
+
   void met(Meeting& meeting);
   void open_promised(std::uint16_t port, ByteSpan sent);
   void note_instances(const Fetched& descriptor);
@@ -46,9 +54,11 @@ class Contact {
   Fetched way_back() const;
   void resume_failed(const Failure& failure);
   void stop_resuming();
+  void seek_second_circuit();
   void settle_soon();
   void settle();
   void serve(Call& call);
+  void ask(Call* call, std::uint16_t port);
   void answered(bool promised);
   void open(Call& call, ByteSpan request);
   void opened(Call& call, OpenOutcome outcome);
@@ -63,6 +73,10 @@ class Contact {
   Visitor visitor_;
   std::unique_ptr<Visit> visit_;
   std::unique_ptr<ClientTunnel> tunnel_;
+  // For a session whose circuit works, but slowly.
+  std::unique_ptr<Visit> second_visit_;
+  int searches_ = 0;
+  Time next_search_{};
   // The session's instance, and the descriptor by which it was last met.
   InstanceId instance_;
   Fetched home_;
@@ -70,10 +84,11 @@ class Contact {
   bool has_others_ = false;
   bool shares_ = false;
   std::list<Call*> calls_;
-  // One for each Ask that has had no answer, oldest first. Null if that call has left.
-  std::list<Call*> asking_;
+  // One for each Ask that has had no answer, oldest first.
+  std::list<Question> asking_;
   // Those are all that the host has yet to acknowledge, and there is no stream.
   bool only_asking_ = false;
+  Leases leases_;
   // Until the visit ends.
   Call* first_ = nullptr;
   std::shared_ptr<EarlyData> early_;

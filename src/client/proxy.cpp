@@ -9,20 +9,33 @@ namespace {
 
 // How long an application that is still sending gets to read its refusal.
 constexpr Duration kLinger = 5s;
+// Between requests. It is as long as Chromium keeps a connection, and we a session.
+constexpr Duration kKeptFor = 5min;
+constexpr Duration kDeliveryPoll = 1s;
 
 }  // namespace
 
 class Proxy::Caller {
  public:
-  Caller(Proxy& proxy, std::unique_ptr<Socket> socket, std::optional<UserId> user)
+  Caller(Proxy& proxy, std::unique_ptr<Pipe> socket, std::optional<UserId> user)
       : proxy_(proxy),
         user_(user),
-        socket_(pipe_of(std::move(socket))),
+        socket_(std::move(socket)),
         dialect_(proxy.make_dialect_()),
         deadline_(proxy.loop_),
         again_(proxy.loop_) {
     socket_->hold(proxy.files_.lend());
     dialect_->use(proxy.books_.try_emplace(user, proxy.options_.next_number).first->second);
+    dialect_->keep = proxy.lifetime_.guard([&proxy, user](std::unique_ptr<Pipe> kept) {
+      const auto next = proxy.callers_.emplace(proxy.callers_.end(), proxy, std::move(kept), user);
+      next->start_again(next);
+    });
+  }
+  Caller(const Caller&) = delete;
+  Caller& operator=(const Caller&) = delete;
+  // A reset would discard what the application has not read of its last response.
+  ~Caller() {
+    if (kept_ && socket_) socket_->finish();
   }
 
   void start(std::list<Caller>::iterator place) {
@@ -31,10 +44,23 @@ class Proxy::Caller {
     read();
   }
 
+  // It is called from inside a session, so it reads nothing yet.
+  void start_again(std::list<Caller>::iterator place) {
+    place_ = place;
+    kept_ = true;
+    deadline_.start(kKeptFor, [this] { leave_once_delivered(); });
+    socket_->when_readable(lifetime_.guard([this] { read(); }));
+  }
+
   bool waiting() const { return call_ != nullptr; }
 
  private:
   void leave() { proxy_.callers_.erase(place_); }
+
+  void leave_once_delivered() {
+    if (!kept_ || socket_->delivery() != Delivery::kPending) return leave();
+    deadline_.start(kDeliveryPoll, [this] { leave_once_delivered(); });
+  }
 
   // A reply is small and the socket's buffer is empty, so anything less than all of it is a
   // failure.
@@ -48,6 +74,7 @@ class Proxy::Caller {
         return socket_->when_readable(lifetime_.guard([this] { read(); }));
       }
       if (got.status == Transfer::kEnded && waiting()) return probe();
+      if (got.status == Transfer::kEnded) return leave_once_delivered();
       if (got.status != Transfer::kDone) return leave();
       append(input_, ByteSpan(block).first(got.size));
       if (!waiting() && !negotiate()) return;
@@ -89,6 +116,7 @@ class Proxy::Caller {
     deadline_.stop();
     call_ = proxy_.connect_(destination);
     call_->early_bytes = [this] { return dialect_->early_bytes(input_); };
+    call_->retries_by_itself = kept_ && dialect_->is_retried();
     call_->on_open = [this] {
       const Bytes reply = dialect_->acceptance();
       auto pipe = dialect_->filter(std::move(socket_), input_, call_->sent_early());
@@ -96,6 +124,9 @@ class Proxy::Caller {
       leave();
     };
     call_->on_failed = [this](const Failure& failure) {
+      // The session has ended under it, as when the host has been replaced. A new one may work.
+      const bool lost = failure.fault == Fault::kRendezvousFailed && call_->sent_early() > 0;
+      if (lost && call_->retries_by_itself) return leave();
       const Bytes reply = dialect_->refusal(failure);
       refuse(ByteSpan(reply).subspan(reply_sent_));
     };
@@ -135,6 +166,8 @@ class Proxy::Caller {
   std::unique_ptr<Dialect> dialect_;
   Bytes input_;
   std::size_t reply_sent_ = 0;
+  // It has carried a request before.
+  bool kept_ = false;
   std::unique_ptr<Call> call_;
   Timer deadline_;
   Timer again_;
@@ -161,7 +194,7 @@ void Proxy::accept(std::unique_ptr<Socket> socket) {
     if (oldest == callers_.end()) return socket->reset_on_close(true);
     callers_.erase(oldest);
   }
-  const auto caller = callers_.emplace(callers_.end(), *this, std::move(socket), user);
+  const auto caller = callers_.emplace(callers_.end(), *this, pipe_of(std::move(socket)), user);
   caller->start(caller);
 }
 

@@ -44,6 +44,7 @@ class Proxy {
   std::map<std::optional<UserId>, AddressBook> books_;
   std::list<Caller> callers_;
   Listener listener_;
+  Lifetime lifetime_;
 };
 
 }  // namespace lh

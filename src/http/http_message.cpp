@@ -22,6 +22,8 @@ namespace http = boost::beast::http;
 using boost::beast::error_code;
 using Text = boost::beast::string_view;
 
+constexpr int kHttp11 = 11;
+
 // Programs take this as the client's own word.
 constexpr std::string_view kErrorField = "lanternhouse-error";
 
@@ -228,6 +230,28 @@ bool HttpMessage::is_websocket() const {
          named_in_connection().contains("upgrade");
 }
 
+bool HttpMessage::asks_to_keep_alive() const {
+  const std::set<std::string> named = named_in_connection();
+  const bool asks = named.contains("keep-alive") ||
+                    lower_case(header("proxy-connection").value_or("")) == "keep-alive";
+  return asks && state_->head.version == kHttp11 && !named.contains("close");
+}
+
+bool HttpMessage::has_undisputed_end() const {
+  const auto frames = [](const Header& it) {
+    const std::string name = lower_case(it.name);
+    return name == "content-length" || name == "transfer-encoding";
+  };
+  const auto framings = std::ranges::count_if(state_->head.headers, frames);
+  const http::status code = http::int_to_status(status());
+  if (code == http::status::no_content || code == http::status::not_modified) return framings == 0;
+  // Browsers take a 205 to have no body, whatever it says.
+  if (framings != 1 || status() < 200 || code == http::status::reset_content) return false;
+  if (const auto length = content_length())
+    return header("content-length") == std::to_string(*length);
+  return state_->head.version == kHttp11 && header("transfer-encoding") == "chunked";
+}
+
 std::string HttpMessage::forwarded_headers(Next next) const {
   const std::set<std::string> named = named_in_connection();
   std::string lines;
@@ -237,6 +261,7 @@ std::string HttpMessage::forwarded_headers(Next next) const {
       lines += header.name + ": " + header.value + "\r\n";
   }
   if (next == Next::kClose) lines += "Connection: close\r\n";
+  if (next == Next::kKeepAlive) lines += "Connection: keep-alive\r\n";
   if (next == Next::kWebSocket) lines += "Connection: Upgrade\r\nUpgrade: websocket\r\n";
   return lines + "\r\n";
 }

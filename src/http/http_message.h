@@ -45,8 +45,12 @@ class HttpMessage {
   std::optional<std::string> header(std::string_view name) const;
   // Whether it asks for a WebSocket, or agrees to one.
   bool is_websocket() const;
+  // Of a request: whether its sender has said that it would use the connection again.
+  bool asks_to_keep_alive() const;
+  // Of a response: whether every program finds its end where this does, with no close to show it.
+  bool has_undisputed_end() const;
   // What a message that is passed on says of its connection.
-  enum class Next : std::uint8_t { kResponse, kClose, kWebSocket };
+  enum class Next : std::uint8_t { kResponse, kClose, kKeepAlive, kWebSocket };
   // The headers to pass on, and the blank line. Those that concern one connection or the proxy are
   // left out, and so are Host and Lanternhouse-Error.
   std::string forwarded_headers(Next next) const;

@@ -51,6 +51,8 @@ class Dialect {
     bool again = false;
   };
 
+  using Keep = std::function<void(std::unique_ptr<Pipe>)>;
+
   virtual ~Dialect() = default;
   // The first call. The book is that of the application's user, and outlives this.
   virtual void use(AddressBook& /*book*/) {}
@@ -63,6 +65,8 @@ class Dialect {
   virtual std::size_t common_prefix() const = 0;
   // What may leave for the service before it has answered.
   virtual Bytes early_bytes(const Bytes& input) const { return input; }
+  // Whether the application sends those again, if a connection that it kept closes unanswered.
+  virtual bool is_retried() const { return false; }
   // What the stream is to be joined to, when `sent` of those have left. It may take over `input`.
   // This is the last call.
   virtual std::unique_ptr<Pipe> filter(std::unique_ptr<Pipe> application, Bytes& input,
@@ -70,6 +74,9 @@ class Dialect {
     input.erase(input.begin(), input.begin() + sent);
     return application;
   }
+
+  // If set, the filter may give the application back to this, for another handshake.
+  Keep keep;
 };
 
 }  // namespace lh

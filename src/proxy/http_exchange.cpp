@@ -26,14 +26,22 @@ void drop_front(Bytes& bytes, std::size_t count) {
 }  // namespace
 
 HttpExchange::HttpExchange(std::unique_ptr<Pipe> application, HttpMessage request,
-                           std::string_view head, ByteSpan rest)
+                           std::string_view head, ByteSpan rest, Dialect::Keep keep)
     : application_(std::move(application)),
+      keep_(request.asks_to_keep_alive() ? std::move(keep) : nullptr),
       request_(std::move(request)),
       response_kind_(request_.method() == "HEAD" ? HttpMessage::Kind::kResponseToHead
                                                  : HttpMessage::Kind::kResponse),
       response_(response_kind_),
       to_service_(copy_of(bytes_of(head))) {
-  append(to_service_, rest.first(request_.take(rest)));
+  take_request(rest);
+}
+
+// An application that has sent its next request too soon sends it again when it sees the close.
+void HttpExchange::take_request(ByteSpan bytes) {
+  const std::size_t used = request_.take(bytes);
+  append(to_service_, bytes.first(used));
+  if (used < bytes.size()) keep_ = nullptr;
 }
 
 Transfer HttpExchange::read(MutableBytes into) {
@@ -41,13 +49,14 @@ Transfer HttpExchange::read(MutableBytes into) {
     return {Transfer::kFailed};
   }
   if (to_service_.size() > request_.unjudged()) return pass_on(into);
+  if (!application_) return {Transfer::kEnded};
   const Transfer got = application_->read(into);
   if (websocket_) return got;
   if (got.status == Transfer::kEnded && request_.stage() != Stage::kComplete) {
     return {Transfer::kFailed};
   }
   if (got.status != Transfer::kDone) return got;
-  append(to_service_, into.first(request_.take(into.first(got.size))));
+  take_request(into.first(got.size));
   if (request_.stage() == Stage::kMalformed) return {Transfer::kFailed};
   return pass_on(into);
 }
@@ -70,7 +79,8 @@ Transfer HttpExchange::write(ByteSpan bytes) {
     if (put.status != Transfer::kDone) return put;
     drop_front(to_application_, put.size);
   }
-  if (response_.stage() == Stage::kComplete && !websocket_) shut_down_writing();
+  if (response_.stage() == Stage::kComplete && !websocket_)
+    keep_ ? give_back() : shut_down_writing();
   const std::size_t size = std::min(taken_, bytes.size());
   taken_ -= size;
   return {Transfer::kDone, size};
@@ -83,11 +93,9 @@ void HttpExchange::translate(ByteSpan rest) {
     if (!in_head) {
       append(to_application_, rest.first(used));
     } else if (response_.stage() != Stage::kHead) {
-      websocket_ = response_.status() == kSwitchingProtocols && response_.is_websocket() &&
-                   request_.is_websocket();
-      const Next next = websocket_           ? Next::kWebSocket
-                        : interim(response_) ? Next::kResponse
-                                             : Next::kClose;
+      const Next next = after_response();
+      websocket_ = next == Next::kWebSocket;
+      if (next != Next::kKeepAlive) keep_ = nullptr;
       append(to_application_,
              bytes_of(fmt::format("{} {} {}\r\n{}", response_.version(), response_.status(),
                                   response_.text(), response_.forwarded_headers(next))));
@@ -98,6 +106,34 @@ void HttpExchange::translate(ByteSpan rest) {
     }
   }
   if (websocket_) append(to_application_, rest);
+}
+
+Next HttpExchange::after_response() const {
+  if (response_.status() == kSwitchingProtocols && response_.is_websocket() &&
+      request_.is_websocket())
+    return Next::kWebSocket;
+  if (interim(response_)) return Next::kResponse;
+  const bool keeps =
+      keep_ && request_.stage() == Stage::kComplete && response_.has_undisputed_end();
+  return keeps ? Next::kKeepAlive : Next::kClose;
+}
+
+// To the stream, the application has now closed cleanly.
+void HttpExchange::give_back() {
+  shut_ = true;
+  application_->when_readable([] {});
+  application_->when_reset([] {});
+  std::exchange(keep_, nullptr)(std::move(application_));
+  if (on_readable_) on_readable_();
+}
+
+void HttpExchange::when_readable(Task task) {
+  on_readable_ = task;
+  application_->when_readable(std::move(task));
+}
+
+Delivery HttpExchange::delivery() const {
+  return application_ ? application_->delivery() : Delivery::kDone;
 }
 
 void HttpExchange::shut_down_writing() {
@@ -113,7 +149,7 @@ void HttpExchange::when_reset(Task task) {
 }
 
 void HttpExchange::finish() {
-  if (response_.stage() == Stage::kComplete) application_->finish();
+  if (application_ && response_.stage() == Stage::kComplete) application_->finish();
 }
 
 }  // namespace lh

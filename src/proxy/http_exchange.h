@@ -1,11 +1,11 @@
 #pragma once
 
 #include "http/http_message.h"
-#include "session/pipe.h"
+#include "proxy/dialect.h"
 
 namespace lh {
 
-// Lets exactly one request and one response through a connection to the HTTP proxy.
+// Lets exactly one request and one response through one stream of the HTTP proxy.
 //
 // A browser reuses its connection to a proxy for any site. Were the rest of it simply joined to the
 // stream, a service that ignored "Connection: close" would get the next request, with another
@@ -13,26 +13,35 @@ namespace lh {
 // that follows either is dropped. A message that ends before it is whole resets the stream. Only a
 // WebSocket that both sides ask for goes on, since no browser reuses that connection. It
 // holds one head, or 64 KiB of a body.
+//
+// The application's connection goes back to the proxy for its next request, if it has asked for
+// that and cannot have seen the response end anywhere else. That request gets a stream of its own.
 class HttpExchange final : public Pipe {
  public:
   // `request` has read its head, of which `head` is the form to send. `rest` arrived after it.
   HttpExchange(std::unique_ptr<Pipe> application, HttpMessage request, std::string_view head,
-               ByteSpan rest);
+               ByteSpan rest, Dialect::Keep keep);
 
   Transfer read(MutableBytes into) override;
   Transfer write(ByteSpan bytes) override;
-  void when_readable(Task task) override { application_->when_readable(std::move(task)); }
+  void when_readable(Task task) override;
   void when_writable(Task task) override { application_->when_writable(std::move(task)); }
   void shut_down_writing() override;
   void when_reset(Task task) override;
   void finish() override;
-  Delivery delivery() const override { return application_->delivery(); }
+  Delivery delivery() const override;
 
  private:
   Transfer pass_on(MutableBytes into);
+  void take_request(ByteSpan bytes);
   void translate(ByteSpan rest);
+  HttpMessage::Next after_response() const;
+  void give_back();
 
+  // Null once it has been given back.
   std::unique_ptr<Pipe> application_;
+  // Null once that is ruled out.
+  Dialect::Keep keep_;
   HttpMessage request_;
   HttpMessage::Kind response_kind_;
   HttpMessage response_;
@@ -43,6 +52,7 @@ class HttpExchange final : public Pipe {
   std::size_t taken_ = 0;
   bool websocket_ = false;
   bool shut_ = false;
+  Task on_readable_;
   Task on_reset_;
 };
 

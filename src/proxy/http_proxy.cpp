@@ -95,7 +95,8 @@ std::unique_ptr<Pipe> HttpProxy::filter(std::unique_ptr<Pipe> application, Bytes
   const std::string unsent = head().substr(sent);
   const Bytes rest = std::move(input);
   input.clear();
-  return std::make_unique<HttpExchange>(std::move(application), std::move(request_), unsent, rest);
+  return std::make_unique<HttpExchange>(std::move(application), std::move(request_), unsent, rest,
+                                        std::move(keep));
 }
 
 }  // namespace lh

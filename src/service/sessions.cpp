@@ -14,7 +14,7 @@ constexpr std::size_t kCrowdedHost = 32768;
 constexpr std::size_t kFullHost = 65536;
 constexpr std::size_t kFewSessions = 16;
 
-// Under which room is kept for a session's streams. The greeting's is number 0.
+// Under which room is kept for a session's streams.
 wire::SessionId reservation(wire::SessionId session, std::uint16_t number) {
   session.bytes[0] ^= number & 0xff;
   session.bytes[1] ^= number >> 8;
@@ -168,10 +168,25 @@ HostTunnel* Sessions::find(const wire::SessionId& id) {
 
 bool Sessions::promise_stream(Entry& session, std::uint16_t port) {
   if (!port_open(port) || !can_promise(port)) return false;
-  if (session.tunnel->streams() + session.promised > 0 && !room_.any_to_spare()) return false;
-  commons_.room.reserve(reservation(session.tunnel->ticket().id, ++session.promised));
+  const bool has_any = has_promise(session) || session.tunnel->streams() > 0;
+  if (has_any && !room_.any_to_spare()) return false;
+  commons_.room.reserve(reservation(session.tunnel->ticket().id, session.next_promise++));
   // So that it is not dismissed before the stream comes.
   if (session.list == &idle_) move(session, &idle_);
+  return true;
+}
+
+bool Sessions::has_promise(Entry& session) {
+  const wire::SessionId& id = session.tunnel->ticket().id;
+  for (; session.oldest_promise != session.next_promise; ++session.oldest_promise) {
+    if (commons_.room.is_reserved(reservation(id, session.oldest_promise))) return true;
+  }
+  return false;
+}
+
+bool Sessions::release_promise(Entry& session) {
+  if (!has_promise(session)) return false;
+  commons_.room.release(reservation(session.tunnel->ticket().id, session.oldest_promise++));
   return true;
 }
 
@@ -182,10 +197,7 @@ void Sessions::open(Entry& session, wire::StreamId stream, std::uint16_t port) {
   const auto offer = offers_.find(port);
   if (offer == offers_.end()) return session.tunnel->refuse(stream);
   move(session, nullptr);
-  if (!awaited) {
-    commons_.room.release(reservation(session.tunnel->ticket().id, session.promised));
-    if (session.promised > 0) --session.promised;
-  }
+  if (!awaited) release_promise(session);
   OpenFiles::Lease file = room_.take(!awaited || session.tunnel->streams() <= 1);
   if (!file) return session.tunnel->refuse(stream, true);
 
@@ -217,7 +229,7 @@ void Sessions::move(Entry& session, IdleList* list) {
 void Sessions::remove(wire::SessionId id) {
   const auto session = sessions_.extract(id);
   move(session.mapped(), nullptr);
-  commons_.room.release(id);
+  while (release_promise(session.mapped())) continue;
   --commons_.count;
   if (sessions_.empty()) on_empty();
 }

@@ -119,14 +119,19 @@ class Sessions {
     IdleList* list = nullptr;
     IdleList::iterator place;
     Owned<BackendDial> dials;
-    // Streams that it was promised after its greeting, and has not opened.
-    std::uint16_t promised = 0;
+    // The numbers of the promises for which room may still be kept run from the first to before the
+    // second. The greeting's is 0.
+    std::uint16_t oldest_promise = 0;
+    std::uint16_t next_promise = 1;
     bool closing = false;
   };
 
   void review_health();
   HostTunnel* begin(const Promise& promise);
   bool promise_stream(Entry& session, std::uint16_t port);
+  bool has_promise(Entry& session);
+  // The oldest goes, so that those which are left last as long as the client expects.
+  bool release_promise(Entry& session);
   void open(Entry& session, wire::StreamId stream, std::uint16_t port);
   void move(Entry& session, IdleList* list);
   void remove(wire::SessionId id);

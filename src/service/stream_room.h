@@ -41,6 +41,9 @@ class StreamRoom {
   };
 
   void reserve(const wire::SessionId& session);
+  bool is_reserved(const wire::SessionId& session) const {
+    return reserved_.find(session) != nullptr;
+  }
   void release(const wire::SessionId& session) { reserved_.take(session); }
 
  private:

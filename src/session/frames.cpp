@@ -70,7 +70,7 @@ bool Session::take(const wire::Frame& next, ByteSpan& rest) {
       [&](frame::Reset reset) { return take_reset(reset.stream); },
       [&](frame::Open open) { return !client && take_open(open); },
       [&](frame::Ask ask) {
-        if (!client) take_ask(ask.port);
+        if (!client) take_ask(ask);
         return !client;
       },
       [&](frame::Promise answer) { return client && take_promise(answer.given); },
@@ -106,11 +106,11 @@ bool Session::take_open(const frame::Open& open) {
   return true;
 }
 
-void Session::take_ask(std::uint16_t port) {
+void Session::take_ask(const frame::Ask& ask) {
   // A record holds hundreds, and each may cost a look at the backend.
   constexpr std::size_t kMostInTurn = 32;
   const bool may = ++asks_ <= kMostInTurn && !draining_ && !dismissed_ && promise;
-  line_.send(frame::Promise{may && promise(port)});
+  line_.send(frame::Promise{may && promise(ask.port)}, ask.awaited ? 0ms : kAckDelay);
 }
 
 bool Session::take_promise(bool given) {

@@ -10,10 +10,16 @@ using Kind = wire::SessionHeader::Kind;
 // An acknowledgement wakes every relay on the path. The least window holds twice this and more.
 constexpr std::uint32_t kRecordsForEachAck = 512;
 constexpr std::size_t kMostOffered = 8;
+constexpr Duration kLongestQueue = 2s;
 // A burst may be what breaks the path, and it leaves before the far side has said what it already
 // has. So if circuits follow each other this closely, each starts with a few records.
 constexpr Duration kShortLived = 30s;
 constexpr std::size_t kFirstFlight = 8;
+
+// A path is slow if it keeps a record in a long queue, and meanwhile carries some others, but under
+// about 5 Mbit/s. A slow application builds no queue, and a broken path carries nothing.
+constexpr std::uint32_t kSomeRecords = 32;
+constexpr double kSlowRecordsPerSecond = 700;
 
 // For counts that wrap.
 bool before(std::uint32_t first, std::uint32_t second) {
@@ -24,10 +30,13 @@ bool before(std::uint32_t first, std::uint32_t second) {
 
 Line::Line(Scheduler& scheduler, SessionBudget& budget, Owner& owner, Duration round_trip)
     : scheduler_(scheduler),
+      budget_(budget),
       owner_(owner),
       outbox_(budget, [&owner] { owner.wake(); }),
       delay_(scheduler),
-      round_trip_(round_trip) {}
+      late_(scheduler),
+      round_trip_(round_trip),
+      window_(kLongestQueue) {}
 
 std::unique_ptr<Line::Leg> Line::make_leg(std::unique_ptr<Carrier> carrier, CipherPair ciphers) {
   auto owned = std::make_unique<Leg>(Leg{std::move(carrier), std::move(ciphers)});
@@ -50,6 +59,12 @@ void Line::move_to(std::unique_ptr<Carrier> carrier, CipherPair ciphers) {
   send(wire::frame::Ping{});
 }
 
+void Line::add(std::unique_ptr<Carrier> carrier, CipherPair ciphers) {
+  if (over() || !can_pair()) return;
+  offer(std::move(carrier), std::move(ciphers));
+  propose(*offered_.back());
+}
+
 void Line::offer(std::unique_ptr<Carrier> carrier, CipherPair ciphers) {
   if (over()) return;
   if (offered_.size() == kMostOffered) offered_.erase(offered_.begin());
@@ -70,30 +85,67 @@ bool Line::take_early() {
 }
 
 void Line::use(std::unique_ptr<Leg> leg) {
-  current_ = std::move(leg);
-  outbox_.rewind();
-  timed_.reset();
+  keep_only(std::move(leg));
   round_trip_.forget();
-  window_.forget_flight();
   const Time now = scheduler_.now();
   const auto previous = std::exchange(last_move_, now);
   slow_start_ =
       previous && now - *previous < kShortLived ? std::optional(kFirstFlight) : std::nullopt;
+}
+
+void Line::keep_only(std::unique_ptr<Leg> leg) {
+  current_ = std::move(leg);
+  second_.reset();
+  current_->stripe.reset();
+  outbox_.rewind();
+  timed_.reset();
+  window_.forget_flight();
   due_ = true;
+}
+
+// Each end begins to stripe when it hears this on the new circuit, and so only once the other is
+// ready for records out of order.
+void Line::propose(Leg& leg) {
+  if (!ahead_) {
+    ahead_ = std::make_unique<ReorderBuffer>(budget_, [this] {
+      over_ = true;
+      owner_.wake();
+    });
+  }
+  current_->was_paired = leg.was_paired = true;
+  Outbox::Record nothing;
+  emit(leg, Kind::kStripeAck, 0, nothing);
+}
+
+void Line::use_too(std::unique_ptr<Leg> leg) {
+  second_ = std::move(leg);
+  propose(*second_);
+  second_->stripe = std::make_unique<Stripe>(round_trip_.least());
+  current_->stripe =
+      std::make_unique<Stripe>(round_trip_.least(), current_->sent, outbox_.first_number(),
+                               outbox_.next_number(), scheduler_.now());
+  current_->carried = 0;
 }
 
 void Line::drop(const Leg& leg) {
   owner_.wake();
+  if (leg.stripe) {
+    keep_only(std::move(&leg == current_.get() ? second_ : current_));
+    // The last acknowledgement may have been lost with the other.
+    current_->unanswered = 1;
+    return;
+  }
   if (&leg == current_.get()) current_.reset();
   std::erase_if(offered_, [gone = &leg](const auto& other) { return other.get() == gone; });
 }
 
 // The first payload on a circuit that the client has since left may arrive late, hence the epoch.
-bool Line::follow(const Leg& leg, std::uint32_t epoch) {
-  if (epoch <= epoch_) return false;
-  epoch_ = epoch;
+bool Line::follow(const Leg& leg, const wire::SessionHeader& header) {
+  const bool beside = header.kind == Kind::kStripeAck;
+  if (beside ? header.epoch != epoch_ || !can_pair() : header.epoch <= epoch_) return false;
+  epoch_ = header.epoch;
   const auto place = std::ranges::find(offered_, &leg, &std::unique_ptr<Leg>::get);
-  use(std::move(*place));
+  beside ? use_too(std::move(*place)) : use(std::move(*place));
   offered_.erase(place);
   return true;
 }
@@ -108,13 +160,16 @@ void Line::receive(Leg& leg, MutableBytes payload) {
   wire::Reader reader(plain);
   wire::SessionHeader header;
   const bool parsed = reader.get(header);
-  if (&leg != current_.get() && !(parsed && follow(leg, header.epoch))) return drop(leg);
+  const bool in_use = &leg == current_.get() || &leg == second_.get();
+  if (!in_use && !(parsed && follow(leg, header))) return drop(leg);
   heard_ = true;
-  if (!parsed || !accept(header, reader.rest())) over_ = true;
+  if (!parsed || !accept(leg, header, reader.rest())) over_ = true;
   owner_.wake();
 }
 
 bool Line::acknowledge(std::uint32_t received) {
+  // A later count has come by the other circuit.
+  if (ahead_ && before(received, outbox_.first_number())) return true;
   const std::size_t held = outbox_.size();
   const std::size_t in_flight = outbox_.in_flight();
   if (!outbox_.acknowledge(received)) return false;
@@ -126,28 +181,46 @@ bool Line::acknowledge(std::uint32_t received) {
   // The rest came by an earlier circuit.
   const std::size_t freed = std::min(held - outbox_.size(), in_flight);
   if (freed == 0) return true;
+  moved_ += freed;
   if (slow_start_) *slow_start_ += freed;
   window_.acknowledged(now, freed * wire::kRecordSize, round_trip_.least());
   return true;
 }
 
-bool Line::accept(const wire::SessionHeader& header, ByteSpan frames) {
+bool Line::accept(Leg& leg, const wire::SessionHeader& header, ByteSpan frames) {
   if (header.kind == Kind::kGoodbye) {
     // Nothing reads `frames` after this, and no goodbye goes back.
-    current_.reset();
+    hang_up();
     return false;
   }
   if (header.epoch != epoch_ || !acknowledge(header.received)) return false;
   if (header.kind == Kind::kAck) return header.number == 0 && all_zero(frames);
+  if (header.kind == Kind::kStripeAck) {
+    return all_zero(frames) && (!leg.stripe || leg.stripe->arrived(header.number, scheduler_.now(),
+                                                                   round_trip_.least()));
+  }
 
-  if (++unanswered_ == 1) send_within(kAckDelay);
-  if (unanswered_ == kRecordsForEachAck) send_within(kBusyAckDelay);
+  ++leg.received, ++leg.carried;
+  if (++leg.unanswered == 1) send_within(kAckDelay);
+  if (leg.unanswered == kRecordsForEachAck) send_within(kBusyAckDelay);
   // A client that has moved does not yet know how far the host got.
   const bool repeat_owed = std::exchange(owed_repeat_, false) && header.number == 0;
-  if (before(header.number, received_)) return epoch_ > 0 || repeat_owed;
+  if (before(header.number, received_)) return epoch_ > 0 || repeat_owed || ahead_;
+  if (ahead_ && header.number != received_ && header.number - received_ < kMostReordered) {
+    ahead_->add(header.number, frames);
+    return true;
+  }
   if (header.number != received_) return false;
-  ++received_;
-  return owner_.take_record(frames);
+  return take_in_order(frames);
+}
+
+bool Line::take_in_order(ByteSpan frames) {
+  for (std::optional<Bytes> next;; frames = *next) {
+    ++received_, ++moved_;
+    if (!owner_.take_record(frames)) return false;
+    next = ahead_ ? ahead_->take(received_) : std::nullopt;
+    if (!next) return true;
+  }
 }
 
 void Line::send(const wire::Frame& frame, Duration delay) {
@@ -179,56 +252,118 @@ bool Line::has_room() const {
 
 bool Line::wants_data() {
   return current_ && !over() && has_room() && outbox_.next(false) == nullptr &&
-         current_->carrier->writable();
+         leg_for_record() != nullptr;
+}
+
+Line::Leg* Line::leg_for_record() {
+  if (!second_) return current_->takes_record() ? current_.get() : nullptr;
+  if (outbox_.in_flight() >= kMostReordered) return nullptr;
+  if (!current_->takes_record()) return second_->takes_record() ? second_.get() : nullptr;
+  const Time now = scheduler_.now();
+  const bool quicker = second_->stripe->delay(now) < current_->stripe->delay(now);
+  return quicker && second_->takes_record() ? second_.get() : current_.get();
 }
 
 void Line::transmit(bool more) {
   if (!current_ || over()) return;
   send_queued(more);
-  if (!more) window_.sent(scheduler_.now(), outbox_.in_flight() * wire::kRecordSize);
+  if (more) return;
+  window_.sent(scheduler_.now(), outbox_.in_flight() * wire::kRecordSize);
+  if (second_) repeat_late();
 }
 
 void Line::send_queued(bool more) {
   const bool everything = due_ && !more;
   while (Outbox::Record* record = outbox_.next(everything)) {
-    if (!current_->carrier->writable()) return;
-    if (slow_start_ && outbox_.in_flight() >= *slow_start_) break;
-    if (!timed_) timed_ = Timed{outbox_.next_number(), scheduler_.now()};
-    emit(Kind::kRecord, *record);
+    Leg* leg = leg_for_record();
+    if (leg == nullptr || (slow_start_ && outbox_.in_flight() >= *slow_start_)) break;
+    if (!timed_) timed_ = Timed{outbox_.next_number(), scheduler_.now(), moved_};
+    send_record(*leg, outbox_.next_number(), *record);
     outbox_.mark_sent();
   }
   if (!everything) return;
-  if (unanswered_ > 0) {
-    if (!current_->carrier->writable()) return;
-    Outbox::Record nothing;
-    emit(Kind::kAck, nothing);
-  }
+  const bool second_answered = !second_ || send_ack(*second_);
+  if (!send_ack(*current_) || !second_answered) return;
   due_ = outbox_.next(true) != nullptr;
   delay_.stop();
 }
 
-void Line::emit(Kind kind, Outbox::Record& record) {
+// A circuit that has nothing new to carry repeats what is late on the other. Lateness goes by its
+// own delay, or two circuits behind one thin line would each carry everything.
+void Line::repeat_late() {
+  const Time now = scheduler_.now();
+  Time next = Time::max();
+  for (const auto& [leg, other] : {std::tie(*second_, *current_), std::tie(*current_, *second_)}) {
+    const Duration delay = leg.stripe->delay(now);
+    const Duration patience = delay + std::max(delay / 2, kLongQueue);
+    while (leg.stripe->has_room_for_repeat() && leg.takes_record()) {
+      const auto number = other.stripe->take_late(now - patience);
+      if (!number) {
+        if (const auto sent = other.stripe->next_to_take()) next = std::min(next, *sent + patience);
+        break;
+      }
+      if (Outbox::Record* record = outbox_.find(*number)) send_record(leg, *number, *record);
+    }
+    leg.stripe->flushed(now);
+  }
+  if (next < late_.deadline()) late_.start_at(next, [this] { owner_.wake(); });
+}
+
+// False if one is still owed.
+bool Line::send_ack(Leg& leg) {
+  if (leg.unanswered == 0) return true;
+  if (!leg.carrier->writable()) return false;
+  Outbox::Record nothing;
+  leg.was_paired ? emit(leg, Kind::kStripeAck, leg.received, nothing)
+                 : emit(leg, Kind::kAck, 0, nothing);
+  leg.unanswered = 0;
+  return true;
+}
+
+void Line::send_record(Leg& leg, std::uint32_t number, Outbox::Record& record) {
+  emit(leg, Kind::kRecord, number, record);
+  ++leg.sent, ++leg.carried;
+  if (leg.stripe) leg.stripe->sent(number, scheduler_.now());
+  // A record acknowledges what the session has received, but not what came by which circuit.
+  if (!leg.was_paired) leg.unanswered = 0;
+}
+
+void Line::emit(Leg& leg, Kind kind, std::uint32_t number, Outbox::Record& record) {
   const MutableBytes plain(record.bytes);
   // Written in place, since this runs for every cell.
   plain[0] = static_cast<std::uint8_t>(kind);
   store(plain.subspan(1), epoch_);
   store(plain.subspan(5), received_);
-  store(plain.subspan(9), kind == Kind::kRecord ? outbox_.next_number() : 0);
+  store(plain.subspan(9), number);
   std::ranges::fill(plain.subspan(wire::kSessionHeaderSize + record.size), 0);
-  current_->ciphers.send.seal(plain, current_->carrier->next_payload());
-  current_->carrier->send_payload();
-  unanswered_ = 0;
+  leg.ciphers.send.seal(plain, leg.carrier->next_payload());
+  leg.carrier->send_payload();
 }
 
+bool Line::is_slow() const {
+  if (!timed_ || second_) return false;
+  const Duration age = scheduler_.now() - timed_->sent;
+  const std::uint32_t moved = moved_ - timed_->moved;
+  return age > round_trip_.least() + kLongQueue && moved >= kSomeRecords &&
+         moved < kSlowRecordsPerSecond * in_seconds(age);
+}
+
+bool Line::needs_timing() const { return received_ >= kSomeRecords && outbox_.empty(); }
+
 void Line::close() {
-  if (current_) {
-    Outbox::Record nothing;
-    emit(Kind::kGoodbye, nothing);
-  }
-  current_.reset();
+  Outbox::Record nothing;
+  if (current_) emit(*current_, Kind::kGoodbye, 0, nothing);
+  if (second_) emit(*second_, Kind::kGoodbye, 0, nothing);
+  hang_up();
   offered_.clear();
   outbox_.discard();
   delay_.stop();
+}
+
+void Line::keep_quicker() {
+  if (!second_) return;
+  keep_only(std::move(second_->carried > current_->carried ? second_ : current_));
+  round_trip_.forget();
 }
 
 void Line::suspect() {
@@ -240,9 +375,11 @@ void Line::suspect() {
 
 void Line::rest() {
   round_trip_.rest();
-  if (!current_) return;
-  current_->ciphers.rest();
-  current_->carrier->rest();
+  for (Leg* leg : {current_.get(), second_.get()}) {
+    if (leg == nullptr) continue;
+    leg->ciphers.rest();
+    leg->carrier->rest();
+  }
 }
 
 }  // namespace lh::session

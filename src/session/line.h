@@ -5,7 +5,7 @@
 #include "session/carrier.h"
 #include "session/outbox.h"
 #include "session/round_trip.h"
-#include "session/send_window.h"
+#include "session/striping.h"
 
 namespace lh::session {
 
@@ -16,7 +16,8 @@ inline constexpr Duration kBusyAckDelay = 4ms;
 
 // Delivers records in order and exactly once, over one circuit after another. Each circuit has its
 // own keys with counted nonces, so a payload that is changed, lost, repeated or moved ends that
-// circuit, and the next one goes on from the last record received.
+// circuit, and the next one goes on from the last record received. Beside a slow circuit the client
+// may add a second, and records are then spread over both.
 class Line {
  public:
   // These run inside a carrier's callback, and must not destroy the line or call `close`.
@@ -37,6 +38,10 @@ class Line {
   void start(std::unique_ptr<Carrier> carrier, CipherPair ciphers);
   // The client leaves its circuit for this one.
   void move_to(std::unique_ptr<Carrier> carrier, CipherPair ciphers);
+  // The client uses this one too, if it has exactly one.
+  void add(std::unique_ptr<Carrier> carrier, CipherPair ciphers);
+  // Of two, it closes the one that has carried less.
+  void keep_quicker();
   // The host keeps a few of these, and follows the client to the one that it speaks on.
   void offer(std::unique_ptr<Carrier> carrier, CipherPair ciphers);
 
@@ -59,8 +64,8 @@ class Line {
 
   // Says goodbye and frees everything.
   void close();
-  // Closes the circuit, and says nothing.
-  void hang_up() { current_.reset(); }
+  // Closes its circuits, and says nothing.
+  void hang_up() { current_.reset(), second_.reset(); }
   void suspect();
   // Frees what only a busy line needs.
   void rest();
@@ -71,38 +76,72 @@ class Line {
   bool owed_an_answer() const { return !outbox_.empty(); }
   // Whether an authentic payload has come since the last call.
   bool take_heard() { return std::exchange(heard_, false); }
+  // Whether a transfer stands in a queue on the path, and leaves it slowly.
+  bool is_slow() const;
+  // Whether a transfer has begun to arrive, and `is_slow` needs a record of ours to time.
+  bool needs_timing() const;
   const RoundTrip& round_trip() const { return round_trip_; }
 
  private:
   struct Leg {
     std::unique_ptr<Carrier> carrier;
     CipherPair ciphers;
+    // Counts of the records that have gone each way on it, and of those not yet acknowledged.
+    std::uint32_t sent = 0;
+    std::uint32_t received = 0;
+    std::uint32_t unanswered = 0;
+    // Both ways, since there have been two.
+    std::uint64_t carried = 0;
+    // It has been one of two. The far side may never hear that the other has closed, and would then
+    // wait for stripe acknowledgements, so they go on.
+    bool was_paired = false;
+    // Only while there are two.
+    std::unique_ptr<Stripe> stripe;
+
+    bool takes_record() const { return (!stripe || stripe->has_room()) && carrier->writable(); }
   };
   struct Timed {
     std::uint32_t number;
     Time sent;
+    // The value of `moved_` then.
+    std::uint32_t moved;
   };
 
   std::unique_ptr<Leg> make_leg(std::unique_ptr<Carrier> carrier, CipherPair ciphers);
   void use(std::unique_ptr<Leg> leg);
   void drop(const Leg& leg);
-  bool follow(const Leg& leg, std::uint32_t epoch);
+  bool can_pair() const { return current_ && !second_ && outbox_.in_flight() <= kMostReordered; }
+  void propose(Leg& leg);
+  void use_too(std::unique_ptr<Leg> leg);
+  void keep_only(std::unique_ptr<Leg> leg);
+  bool follow(const Leg& leg, const wire::SessionHeader& header);
   void receive(Leg& leg, MutableBytes payload);
   bool acknowledge(std::uint32_t received);
-  bool accept(const wire::SessionHeader& header, ByteSpan frames);
+  bool accept(Leg& leg, const wire::SessionHeader& header, ByteSpan frames);
+  bool take_in_order(ByteSpan frames);
   void send_within(Duration delay);
   void send_queued(bool more);
-  void emit(wire::SessionHeader::Kind kind, Outbox::Record& record);
+  // Null if neither takes a new record now.
+  Leg* leg_for_record();
+  void repeat_late();
+  bool send_ack(Leg& leg);
+  void send_record(Leg& leg, std::uint32_t number, Outbox::Record& record);
+  void emit(Leg& leg, wire::SessionHeader::Kind kind, std::uint32_t number, Outbox::Record& record);
 
   Scheduler& scheduler_;
+  SessionBudget& budget_;
   Owner& owner_;
   Outbox outbox_;
   std::unique_ptr<Leg> current_;
+  std::unique_ptr<Leg> second_;
+  // Set once there has been a second circuit.
+  std::unique_ptr<ReorderBuffer> ahead_;
   // Oldest first.
   std::vector<std::unique_ptr<Leg>> offered_;
   std::uint32_t epoch_ = 0;
   std::uint32_t received_ = 0;
-  std::uint32_t unanswered_ = 0;
+  // Records that have arrived at either end.
+  std::uint32_t moved_ = 0;
   // Everything that is queued, and the acknowledgement, should leave now.
   bool due_ = false;
   bool heard_ = false;
@@ -110,6 +149,7 @@ class Line {
   bool owed_repeat_ = false;
   bool over_ = false;
   Timer delay_;
+  Timer late_;
   std::optional<Timed> timed_;
   RoundTrip round_trip_;
   SendWindow window_;

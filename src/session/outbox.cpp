@@ -94,6 +94,14 @@ void Outbox::mark_sent() {
   next_place_ = 0;
 }
 
+Outbox::Record* Outbox::find(std::uint32_t number) {
+  if (number - first_number_ >= count_) return nullptr;
+  std::size_t place = gone_ + (number - first_number_);
+  auto block = blocks_.begin();
+  for (; place >= block->size(); ++block) place -= block->size();
+  return &(*block)[place];
+}
+
 void Outbox::rewind() {
   next_block_ = blocks_.begin();
   next_place_ = gone_;

@@ -28,6 +28,9 @@ class Outbox {
   Record* next(bool partial);
   std::uint32_t next_number() const { return next_number_; }
   void mark_sent();
+  // One that has been sent. Null once it is acknowledged.
+  Record* find(std::uint32_t number);
+  std::uint32_t first_number() const { return first_number_; }
   // A new circuit starts from the oldest.
   void rewind();
   // Refuses a count that goes back, or covers a record that has never been sent.

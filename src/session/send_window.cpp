@@ -5,7 +5,6 @@
 namespace lh::session {
 namespace {
 
-constexpr Duration kLongestQueue = 2s;
 constexpr std::size_t kLeastWindow = 64 << 10;
 // Acknowledgements come in bunches, so a shorter span would overstate the rate.
 constexpr Duration kShortestSpan = 100ms;
@@ -22,7 +21,7 @@ void SendWindow::sent(Time now, std::size_t in_flight) {
 void SendWindow::acknowledged(Time now, std::size_t bytes, Duration round_trip) {
   if (flight_ == 0) return;
   delivered_ += bytes;
-  const Duration allowed = round_trip + kLongestQueue;
+  const Duration allowed = round_trip + longest_queue_;
   const Duration span = std::max({now - since_, round_trip, kShortestSpan});
   const auto fitting = static_cast<std::size_t>(static_cast<double>(delivered_) *
                                                 in_seconds(allowed) / in_seconds(span));

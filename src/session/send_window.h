@@ -9,6 +9,8 @@ namespace lh::session {
 // ahead of a thin line, and every other stream of the session would wait behind it.
 class SendWindow {
  public:
+  explicit SendWindow(Duration longest_queue) : longest_queue_(longest_queue) {}
+
   // In bytes.
   std::size_t size() const { return size_; }
 
@@ -20,6 +22,7 @@ class SendWindow {
   void forget_flight() { flight_ = 0; }
 
  private:
+  Duration longest_queue_;
   std::size_t size_ = kBaseWindow;
   // What was in flight at `since_`, if that is being timed, and what has been acknowledged since.
   std::size_t flight_ = 0;

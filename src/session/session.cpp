@@ -15,6 +15,8 @@ constexpr int kReadsInATurn = 16;
 // An application that has just been answered writes within this, and its bytes share the cell.
 constexpr Duration kOpenDelay = 1ms;
 
+constexpr Duration kSlowReportGap = 1s;
+
 }  // namespace
 
 Session::Session(Side side, Scheduler& scheduler, SessionBudget& budget, Duration round_trip)
@@ -106,10 +108,10 @@ wire::StreamId Session::open_early(std::uint16_t port, ByteSpan sent) {
   return id;
 }
 
-void Session::ask(std::uint16_t port) {
+void Session::ask(std::uint16_t port, bool awaited) {
   ++asks_;
   watchdog_.opened();
-  line_.send(wire::frame::Ask{port});
+  line_.send(wire::frame::Ask{port, awaited}, awaited ? 0ms : kOpenDelay);
 }
 
 void Session::answer(wire::StreamId id, OpenOutcome outcome) {
@@ -215,6 +217,7 @@ void Session::turn() {
   if (side_ == Side::kHost) asks_ = 0;
   deliver();
   collect();
+  if (!line_.over()) watch_speed();
   if (!line_.over()) watch();
   line_.transmit();
   // Only the client knows that no request is on its way.
@@ -288,6 +291,16 @@ void Session::watch() {
   if (deadline < timer_.deadline()) timer_.start_at(deadline, [this] { wake(); });
 }
 
+void Session::watch_speed() {
+  if (side_ == Side::kHost) return;
+  // Later ones are timed by their credit.
+  if (!streams_.empty() && line_.needs_timing() && !std::exchange(has_timed_transfer_, true))
+    line_.send(wire::frame::Ping{}, kAckDelay);
+  if (!line_.is_slow() || scheduler_.now() < next_slow_report_) return;
+  next_slow_report_ = scheduler_.now() + kSlowReportGap;
+  later([this] { on_slow(); });
+}
+
 void Session::report() {
   if (ended_) {
     if (!streams_.empty()) return;
@@ -296,6 +309,7 @@ void Session::report() {
       on_ended();
     });
   } else if (idle()) {
+    if (side_ == Side::kClient) line_.keep_quicker();
     line_.rest();
     if (!std::exchange(busy_, false)) return;
     later([this] {

@@ -29,6 +29,7 @@ class Session final : private Line::Owner, private Stream::Owner {
   Callback<> on_ended;
   Callback<> on_needs_circuit;
   Callback<> on_recovered;
+  Callback<> on_slow;
   Callback<wire::StreamId, std::uint16_t> on_open;
   Callback<bool> on_promise;
   std::function<bool(std::uint16_t)> promise;
@@ -45,7 +46,10 @@ class Session final : private Line::Owner, private Stream::Owner {
   // For a client.
   wire::StreamId open(std::uint16_t port, ByteSpan already_read = {}, OpenDone done = {});
   wire::StreamId open_early(std::uint16_t port, ByteSpan sent);
-  void ask(std::uint16_t port);
+  void ask(std::uint16_t port, bool awaited);
+  void add_circuit(std::unique_ptr<Carrier> carrier, CipherPair ciphers) {
+    line_.add(std::move(carrier), std::move(ciphers));
+  }
   void count_as_moved() { line_.count_as_moved(); }
   bool accepts_streams() const;
   const wire::frame::WayBack& way_back() const { return way_back_; }
@@ -80,7 +84,7 @@ class Session final : private Line::Owner, private Stream::Owner {
   void take_early(std::uint16_t port, ByteSpan data);
   bool take(const wire::Frame& next, ByteSpan& rest);
   bool take_open(const wire::frame::Open& open);
-  void take_ask(std::uint16_t port);
+  void take_ask(const wire::frame::Ask& ask);
   bool take_promise(bool given);
   bool take_answer(wire::StreamId id, OpenOutcome outcome);
   bool take_reset(wire::StreamId id);
@@ -91,6 +95,7 @@ class Session final : private Line::Owner, private Stream::Owner {
   void deliver();
   void collect();
   void watch();
+  void watch_speed();
   void report();
   void end();
 
@@ -120,6 +125,9 @@ class Session final : private Line::Owner, private Stream::Owner {
   std::size_t read_size_ = 0;
   Time last_read_;
   wire::frame::WayBack way_back_;
+
+  Time next_slow_report_;
+  bool has_timed_transfer_ = false;
 
   bool awake_ = false;
   bool busy_ = false;

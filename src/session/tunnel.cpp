@@ -72,7 +72,13 @@ ClientTunnel::ClientTunnel(Scheduler& scheduler, SessionBudget& budget,
   if (established.follows) session_->count_as_moved();
   session_->on_needs_circuit = [this] { on_needs_circuit(); };
   session_->on_promise = [this](bool given) { on_promise(given); };
+  session_->on_slow = [this] { on_slow(); };
   session_->on_recovered = [this] { on_recovered(); };
+}
+
+void ClientTunnel::add_circuit(std::unique_ptr<Circuit> circuit, Established established) {
+  session_->add_circuit(std::make_unique<CircuitCarrier>(std::move(circuit)),
+                        std::move(established.transport.ciphers));
 }
 
 bool ClientTunnel::accepts_streams() const { return session_->accepts_streams(); }
@@ -83,7 +89,7 @@ wire::StreamId ClientTunnel::open(std::uint16_t port, ByteSpan already_read, Ope
   return session_->open(port, already_read, std::move(done));
 }
 
-void ClientTunnel::ask(std::uint16_t port) { session_->ask(port); }
+void ClientTunnel::ask(std::uint16_t port, bool awaited) { session_->ask(port, awaited); }
 
 wire::StreamId ClientTunnel::open_early(std::uint16_t port, ByteSpan sent) {
   return session_->open_early(port, sent);

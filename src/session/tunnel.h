@@ -75,9 +75,14 @@ class ClientTunnel final : public Tunnel {
   Callback<> on_needs_circuit;
   // The old circuit has spoken after all, or the session is over, so drop those attempts.
   Callback<> on_recovered;
+  // A transfer is held up by its path. It comes each second while that lasts.
+  Callback<> on_slow;
 
   // The answer to the oldest `ask`. If true, one stream may be opened with no `done`.
   Callback<bool> on_promise;
+
+  // As `resume`, but the session uses this circuit beside the one that it has.
+  void add_circuit(std::unique_ptr<Circuit> circuit, Established established);
 
   // False once it is draining, over or full, or has been a second without a circuit: start another
   // session. A stream that is opened within that second leaves when a circuit comes.
@@ -88,7 +93,8 @@ class ClientTunnel final : public Tunnel {
   // Call `attach` before, or inside, a `done` that reports kConfirmed. After `reset` it never runs.
   wire::StreamId open(std::uint16_t port, ByteSpan already_read = {}, OpenDone done = {});
   // Asks the host to keep room for a stream. Unlike `open`, this reaches no backend.
-  void ask(std::uint16_t port);
+  // Unless it is `awaited`, it and its answer wait a moment to share a cell.
+  void ask(std::uint16_t port, bool awaited);
   // The stream that early data asked for. Call it before anything else, and then `attach`.
   wire::StreamId open_early(std::uint16_t port, ByteSpan sent);
 };

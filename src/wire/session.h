@@ -103,7 +103,14 @@ LH_MESSAGE(Refusal);
 
 // The front of every payload once it is opened. Frames follow it, if it is a record.
 struct SessionHeader {
-  enum class Kind : std::uint8_t { kRecord, kAck, kGoodbye, kMaxValue = kGoodbye };
+  enum class Kind : std::uint8_t {
+    kRecord,
+    kAck,
+    kGoodbye,
+    // An acknowledgement on one of two circuits, whose `number` counts the records that came by it.
+    kStripeAck,
+    kMaxValue = kStripeAck,
+  };
   Kind kind = Kind::kAck;
   // How many times the client has moved to a new circuit.
   std::uint32_t epoch = 0;
@@ -180,7 +187,9 @@ struct Receipt {
 // the client is still free to take its application to another instance.
 struct Ask {
   std::uint16_t port = 0;
-  LH_FIELDS(port)
+  // An application is waiting for the answer. If not, the promise is for the next that comes.
+  bool awaited = false;
+  LH_FIELDS(port, awaited)
 };
 // One for each Ask, in order.
 struct Promise {

@@ -4,14 +4,15 @@ import subprocess
 import threading
 import time
 from collections import Counter
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
 
 import pytest
-from harness import SocksError, echo, read_exactly
+from harness import SocksError, echo, eventually, read_exactly
 from harness.home_line import HomeLine
 
 TIMEOUT, OFFLINE, BUSY = 0x03, 0x04, 0x06
+LEASE_S = 3
 
 
 def echoes(stream):
@@ -38,6 +39,27 @@ def test_a_visitor_who_returns_to_a_lost_host_gets_an_error(lab, network, fault)
         page = pool.submit(client.curl, f"http://{address}/", http=True)
         assert visit(client, address) in (OFFLINE, TIMEOUT)
     assert b"This page comes from Lanternhouse" in page.result().stdout
+
+
+def test_a_lease_confirms_without_the_host_but_not_for_long(lab, network):
+    host, client = lab.host(network, {80: lab.backend(echo)}), lab.client(network)
+    address = host.address
+
+    def confirmed_while_paused():
+        assert visit(client, address) == visit(client, address) == "served"
+        host.pause()
+        with ThreadPoolExecutor() as pool:
+            connecting = pool.submit(client.connect, address)
+            confirmed = wait([connecting], 0.5).done
+            host.resume()
+        with connecting.result() as stream:
+            assert echoes(stream)
+        return confirmed
+
+    eventually(confirmed_while_paused, "a lease that is used in time")
+    host.pause()
+    time.sleep(LEASE_S)
+    assert visit(client, address) in (OFFLINE, TIMEOUT)
 
 
 def test_quick_connect_does_not_ask_the_host(lab, network):

@@ -1,11 +1,12 @@
 """The client as applications meet it: SOCKS5, the HTTP proxy, `fetch` and `check`."""
 
+import http.client
 import os
 import shutil
 import socket
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import closing, suppress
 
 import pytest
 from harness.backends import echo
@@ -139,6 +140,28 @@ def test_a_kept_connection_carries_one_request_and_one_response(client, address)
     assert b"".join(overheard).decode() == (
         f"GET / HTTP/1.1\r\nHost: {address}:{STUBBORN}\r\nConnection: close\r\n\r\n"
     )
+
+
+def test_each_request_of_a_kept_connection_goes_to_its_own_service(lab, network, client, address):
+    heard = []
+
+    def answer_twice(stream):
+        while data := stream.recv(1 << 16):
+            heard.append(data)
+            stream.sendall(2 * KEPT_ALIVE)
+
+    hostile = lab.host(network, {80: lab.backend(answer_twice)}).address
+    browser = http.client.HTTPConnection("127.0.0.1", client.http_port, PATIENCE)
+    browser.connect()
+    browser.auto_open = False
+    with closing(browser):
+        for name, page in 2 * [(hostile, b"mine"), (address, b"hello")]:
+            headers = {"Proxy-Connection": "keep-alive", "Cookie": name}
+            browser.request("GET", f"http://{name}/", headers=headers)
+            assert browser.getresponse().read() == page
+        browser.request("GET", f"http://{address}:{CLOSED}/")
+        assert browser.getresponse().getheader("Lanternhouse-Error") == "refused"
+    assert heard and address.encode() not in b"".join(heard)
 
 
 def test_other_names_are_refused_and_never_dialled(lab, client):

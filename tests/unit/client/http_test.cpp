@@ -1,3 +1,4 @@
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 #include <rapidcheck.h>
 
@@ -18,6 +19,7 @@ struct Exchanged {
   std::string to_application;
   bool shut = false;
   bool failed = false;
+  bool kept = false;
 };
 
 Exchanged exchange_in(std::size_t piece, const std::string& request, std::string_view response) {
@@ -29,6 +31,8 @@ Exchanged exchange_in(std::size_t piece, const std::string& request, std::string
   FakePipe& application = *owned;
   application.piece = piece;
   application.unread = request.substr(early);
+  std::unique_ptr<Pipe> kept;
+  proxy.keep = [&](std::unique_ptr<Pipe> again) { kept = std::move(again); };
   const auto pipe = proxy.filter(std::move(owned), heard.left, 0);
   EXPECT_TRUE(heard.left.empty());
 
@@ -44,7 +48,7 @@ Exchanged exchange_in(std::size_t piece, const std::string& request, std::string
   }
   EXPECT_FALSE(application.written_after_end);
   return {result.to_service, application.received, application.shut,
-          moved.status == Transfer::kFailed};
+          moved.status == Transfer::kFailed, kept != nullptr};
 }
 
 // The outcome must not depend on how the bytes are split.
@@ -57,6 +61,7 @@ Exchanged exchange(const std::string& request, std::string_view response = "") {
     EXPECT_EQ(split.to_service, whole.to_service);
     EXPECT_EQ(split.to_application, whole.to_application);
     EXPECT_EQ(split.shut, whole.shut);
+    EXPECT_EQ(split.kept, whole.kept);
   }
   return whole;
 }
@@ -102,6 +107,47 @@ TEST(HttpProxy, AServiceGetsOneResponseAndCannotKeepTheConnection) {
   EXPECT_THAT(exchange(head("GET"), "HTTP/1.1 304 Same\r\nContent-Length: 99\r\n\r\n" + forged)
                   .to_application,
               Not(HasSubstr("forged")));
+}
+
+constexpr const char* kKeepAlive = "Proxy-Connection: Keep-Alive\r\n";
+
+TEST(HttpProxy, AConnectionIsKeptIfTheApplicationAsksAndStillGetsOneResponse) {
+  const std::string forged = "HTTP/1.1 200 OK\r\nContent-Length: 6\r\n\r\nforged";
+  for (const auto& [front, body] : std::vector<std::pair<std::string, std::string>>{
+           {"HTTP/1.0 200 OK\r\nContent-Length: 2\r\n", "hi"},
+           {"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n", "2\r\nhi\r\n0\r\n\r\n"},
+           {"HTTP/1.1 304 Same\r\n", ""}}) {
+    const Exchanged got =
+        exchange(head("GET", kKeepAlive),
+                 fmt::format("{}Connection: close\r\n\r\n{}{}", front, body, forged));
+    EXPECT_THAT(got.to_service, EndsWith(".lantern\r\nConnection: close\r\n\r\n"));
+    EXPECT_EQ(got.to_application, fmt::format("{}Connection: keep-alive\r\n\r\n{}", front, body));
+    EXPECT_TRUE(got.kept && !got.shut);
+  }
+}
+
+TEST(HttpProxy, NoConnectionIsKeptAfterAResponseWhoseEndProgramsDispute) {
+  for (const char* response :
+       {"HTTP/1.1 205 Reset\r\nContent-Length: 2\r\n\r\nhi",
+        "HTTP/1.1 204 None\r\nContent-Length: 2\r\n\r\nhi",
+        "HTTP/1.1 200 OK\r\nContent-Length: 2, 2\r\n\r\nhi",
+        "HTTP/1.1 200 OK\r\nContent-Length: 2\r\nContent-Length: 2\r\n\r\nhi",
+        "HTTP/1.1 200 OK\r\nTransfer-Encoding: gzip\r\nContent-Length: 2\r\n\r\nhi",
+        "HTTP/1.1 200 OK\r\nTransfer-Encoding: gzip, chunked\r\n\r\n0\r\n\r\n",
+        "HTTP/1.0 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n",
+        "HTTP/1.1 101 Other\r\nContent-Length: 0\r\n\r\n",
+        "HTTP/1.1 103 Hints\r\n\r\nHTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nhi",
+        "HTTP/1.1 200 OK\r\n\r\nhi"}) {
+    const Exchanged got = exchange(head("GET", kKeepAlive), response);
+    EXPECT_FALSE(got.kept) << response;
+    EXPECT_THAT(got.to_application, Not(HasSubstr("keep-alive")));
+  }
+}
+
+TEST(HttpProxy, NoConnectionIsKeptWhoseNextRequestWasDropped) {
+  const Exchanged got = exchange(head("GET", kKeepAlive) + head("GET", kKeepAlive, 2),
+                                 "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nhi");
+  EXPECT_TRUE(got.shut && !got.kept);
 }
 
 TEST(HttpProxy, PassesInterimResponsesAndBodiesWithoutALength) {

@@ -132,6 +132,25 @@ TEST(Hostile, IllegalFramesEndTheSession) {
   EXPECT_TRUE(ends(Side::kClient, {frame::Open{wire::StreamId{1}, 80}}));
 }
 
+TEST(Hostile, RecordsMayOvertakeOnlyBesideASecondCircuitAndOnlySoFar) {
+  Victim alone(Side::kClient);
+  alone.send_raw({Kind::kStripeAck});
+  alone.send_raw({Kind::kRecord, 0, 0, 1});
+  EXPECT_TRUE(alone.settle());
+
+  ManualScheduler clock;
+  Random random(2);
+  Victim victim(Side::kClient);
+  victim.session->add_circuit(std::make_shared<FakeCircuit>(clock, PathShape{})->end(0),
+                              std::move(fresh_keys(random)[0]));
+  const std::size_t held = victim.budget.held();
+  for (int copy = 0; copy < 2; ++copy) victim.send_raw({Kind::kRecord, 0, 0, kMostReordered - 1});
+  EXPECT_FALSE(victim.settle());
+  EXPECT_EQ(victim.budget.held(), held + wire::kRecordSize);
+  victim.send_raw({Kind::kRecord, 0, 0, kMostReordered});
+  EXPECT_TRUE(victim.settle());
+}
+
 TEST(Hostile, BadHeadersEndTheSession) {
   const std::vector<wire::SessionHeader> headers{
       {.kind = Kind::kAck, .received = 1},  // The host has sent no record.
@@ -140,7 +159,7 @@ TEST(Hostile, BadHeadersEndTheSession) {
       {.kind = Kind::kAck, .number = 1},
       {.kind = Kind::kRecord, .number = 0},
       {.kind = Kind::kRecord, .number = 2},
-      {.kind = static_cast<Kind>(3)},
+      {.kind = static_cast<Kind>(4)},
   };
   for (const auto& header : headers) {
     Victim victim(Side::kHost);

@@ -15,6 +15,7 @@ struct Weather {
   // stream must finish whole.
   bool harsh = false;
   int circuit_faults = 0;
+  bool second_circuits = false;
 };
 
 class Trial {
@@ -23,8 +24,7 @@ class Trial {
       : dice_(~seed),
         weather_(weather),
         limit_(weather.harsh && one_in(2) ? 100'000 + dice_.below(2 * kMiB) : 512 * kMiB),
-        world({dice_.between(1ms, 400ms), dice_.between(5us, 400us), 8 + dice_.below(3000)}, seed,
-              limit_) {
+        world(some_shape(), seed, limit_) {
     world.hedges = 1 + static_cast<int>(dice_.below(3));
   }
 
@@ -34,6 +34,7 @@ class Trial {
       if (!world.talks.empty()) use(world.talks[dice_.below(world.talks.size())]);
       pass(dice_.between(0ms, one_in(10) ? 5s : 300ms));
       if (one_in(8) && weather_.circuit_faults-- > 0) spoil(*world.circuit);
+      if (weather_.second_circuits) stripe();
       if (weather_.harsh) misfortune();
     }
     for (Talk& talk : world.talks) {
@@ -47,6 +48,15 @@ class Trial {
  private:
   bool one_in(std::uint64_t count) { return dice_.below(count) == 0; }
   std::size_t some_size() { return dice_.below(std::size_t{2} << dice_.below(22)); }
+
+  PathShape some_shape() {
+    return {dice_.between(1ms, 400ms), dice_.between(5us, 400us), 8 + dice_.below(3000)};
+  }
+
+  void stripe() {
+    if (one_in(5)) world.add_circuit(some_shape());
+    if (world.second && one_in(16) && weather_.circuit_faults-- > 0) spoil(*world.second);
+  }
 
   void pass(Duration span) {
     world.clock.advance(span);
@@ -84,7 +94,7 @@ class Trial {
         return circuit.freeze();
       default:
         circuit.freeze();
-        world.after(dice_.between(0s, 4s), [held = world.circuit] { held->thaw(); });
+        world.after(dice_.between(0s, 4s), [held = circuit.shared_from_this()] { held->thaw(); });
     }
   }
 
@@ -144,7 +154,8 @@ void run_seeds(Weather weather) {
     for (const Talk& talk : run.world.talks) ++(talk.visitor.finished ? finished : reset);
   }
   std::cout << resumes << " resumes, " << finished << " streams finished, " << reset << " reset\n";
-  EXPECT_GT(resumes, seeds);
+  // A second circuit spares most of them.
+  EXPECT_GT(resumes, weather.second_circuits ? seeds / 4 : seeds);
   EXPECT_GT(finished, seeds);
 }
 
@@ -152,6 +163,14 @@ TEST(Simulation, EveryStreamOutlivesAFewFaults) { run_seeds({.circuit_faults = 4
 
 TEST(Simulation, RightBytesOrAResetWhateverHappens) {
   run_seeds({.harsh = true, .circuit_faults = 100});
+}
+
+TEST(Simulation, EveryStreamOutlivesAFewFaultsOfTwoCircuits) {
+  run_seeds({.circuit_faults = 6, .second_circuits = true});
+}
+
+TEST(Simulation, RightBytesOrAResetWhateverHappensToTwoCircuits) {
+  run_seeds({.harsh = true, .circuit_faults = 100, .second_circuits = true});
 }
 
 // Stands for a session with a bug, to show that the checker would see it.

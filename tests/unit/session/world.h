@@ -73,6 +73,20 @@ class World {
     return talk;
   }
 
+  // Beside the one in use.
+  void add_circuit(PathShape its_shape) {
+    after(a_while(), [this, its_shape] {
+      if (!host || !host->may_resume()) return;
+      second = std::make_shared<FakeCircuit>(clock, its_shape);
+      auto keys = std::make_shared<std::array<CipherPair, 2>>(fresh_keys(random));
+      host->resume(second->end(1), std::move((*keys)[1]));
+      after(a_while(), [this, joined = second, keys] {
+        auto end = joined->end(0);
+        if (client) client->add_circuit(std::move(end), std::move((*keys)[0]));
+      });
+    });
+  }
+
   void after(Duration delay, Task task) {
     timers_.emplace_back(clock).start(delay, std::move(task));
   }
@@ -94,6 +108,8 @@ class World {
   std::deque<Talk> talks;
   // The one that the client took last.
   std::shared_ptr<FakeCircuit> circuit;
+  // The last that was to be added.
+  std::shared_ptr<FakeCircuit> second;
 
   Duration dial_time = 200us;
   bool backend_up = true;

@@ -1,0 +1,80 @@
+#include "session/striping.h"
+
+#include "wire/session.h"
+
+namespace lh::session {
+
+Stripe::Stripe(Duration round_trip, std::uint32_t count, std::uint32_t first, std::uint32_t next,
+               Time now)
+    : count_(count), timely_(next - first), delay_(round_trip + kLongQueue) {
+  for (std::uint32_t number = first; number != next; ++number)
+    flight_.push_back({number, now - delay_});
+}
+
+bool Stripe::has_room_for_repeat() const {
+  constexpr std::size_t kFirstRepeats = 32;
+  return flight_.size() < std::max(kFirstRepeats, count_ - flight_.size());
+}
+
+bool Stripe::has_room() const {
+  return flight_.size() < kMostReordered && flight_.size() * wire::kRecordSize < window_.size();
+}
+
+Duration Stripe::delay(Time now) const {
+  return flight_.empty() ? delay_ : std::max(delay_, now - flight_.front().at);
+}
+
+void Stripe::sent(std::uint32_t number, Time now) {
+  flight_.push_back({number, now});
+  ++count_, ++timely_;
+}
+
+void Stripe::flushed(Time now) { window_.sent(now, flight_.size() * wire::kRecordSize); }
+
+bool Stripe::arrived(std::uint32_t count, Time now, Duration round_trip) {
+  const auto left = static_cast<std::int32_t>(count_ - count);
+  if (left < 0) return false;
+  const std::size_t before = flight_.size();
+  for (; std::ssize(flight_) > left; flight_.pop_front()) {
+    delay_ = now - flight_.front().at;
+    if (!late_.empty() && late_.front().number == flight_.front().number) late_.pop_front();
+  }
+  timely_ = std::min(timely_, flight_.size());
+  window_.acknowledged(now, (before - flight_.size()) * wire::kRecordSize, round_trip);
+  return true;
+}
+
+std::optional<Time> Stripe::next_to_take() const {
+  if (!late_.empty()) return late_.back().at;
+  return timely_ == 0 ? std::nullopt : std::optional(flight_[flight_.size() - timely_].at);
+}
+
+std::optional<std::uint32_t> Stripe::take_late(Time sent_by) {
+  for (; timely_ > 0 && flight_[flight_.size() - timely_].at <= sent_by; --timely_) {
+    late_.push_back(flight_[flight_.size() - timely_]);
+  }
+  if (late_.empty() || late_.back().at > sent_by) return std::nullopt;
+  const std::uint32_t number = late_.back().number;
+  late_.pop_back();
+  return number;
+}
+
+ReorderBuffer::ReorderBuffer(SessionBudget& budget, Task evicted)
+    : share_(budget, [this, evicted = std::move(evicted)] {
+        records_.clear();
+        share_.release(share_.held());
+        evicted();
+      }) {}
+
+void ReorderBuffer::add(std::uint32_t number, ByteSpan frames) {
+  if (records_.try_emplace(number, frames.begin(), frames.end()).second) share_.hold(frames.size());
+}
+
+std::optional<Bytes> ReorderBuffer::take(std::uint32_t number) {
+  auto record = records_.extract(number);
+  if (!record) return std::nullopt;
+  share_.release(record.mapped().size());
+  return std::move(record.mapped());
+}
+
+}  // namespace lh::session
