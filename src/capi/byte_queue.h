@@ -24,7 +24,8 @@ class ByteQueue {
   }
   std::size_t take(MutableBytes into) {
     const ByteSpan part = front(into.size());
-    std::ranges::copy(part, into.begin());
+    // GCC 12 makes a loop over single bytes of std::ranges::copy.
+    std::copy_n(part.data(), part.size(), into.data());
     drop(part.size());
     return part.size();
   }
