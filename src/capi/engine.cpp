@@ -73,7 +73,7 @@ void Engine::dial(const Destination& destination, const std::shared_ptr<Stream>&
     if (dialling.was_reset()) end_dial(dialling);
   };
   stream->on_change();
-} catch (const std::runtime_error&) {
+} catch (const std::exception&) {
   stream->fail(Problem::current());
 }
 

@@ -81,7 +81,7 @@ void NodeThread::await(const std::function<void(Engine&, const DiskDone&)>& work
       work(engine, [promise](const std::optional<std::string>& failure) {
         promise->set_value(failure ? std::optional(Problem(LH_FAILED, *failure)) : std::nullopt);
       });
-    } catch (const std::runtime_error&) {
+    } catch (const std::exception&) {
       promise->set_value(Problem::current());
     }
   });

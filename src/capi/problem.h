@@ -1,6 +1,7 @@
 #pragma once
 
-#include <stdexcept>
+#include <exception>
+#include <memory>
 
 #include "capi/lanternhouse.h"
 #include "proxy/failure.h"
@@ -8,15 +9,22 @@
 namespace lh::capi {
 
 // Why a call of the C interface fails. It is thrown, and becomes the call's result at the border.
-class Problem : public std::runtime_error {
+class Problem : public std::exception {
  public:
-  Problem(lh_error code, const std::string& why) : std::runtime_error(why), error(code) {}
+  Problem(lh_error code, const std::string& why)
+      : error(code), why_(std::make_shared<const std::string>(why)) {}
   explicit Problem(const Failure& failure);
   // For the exception that is being handled.
   static Problem current();
 
+  const char* what() const noexcept override { return why_->c_str(); }
+
   lh_error error;
   std::chrono::seconds retry_after{};
+
+ private:
+  // Copies cross threads, and ThreadSanitizer cannot see how std::runtime_error shares its text.
+  std::shared_ptr<const std::string> why_;
 };
 
 const char* name_of(int error);
