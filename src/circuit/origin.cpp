@@ -28,6 +28,8 @@ constexpr double kBusyRate = 0.2;
 // Behind a queue every step is overdue, and a ping for each would soon have load move the guard.
 constexpr Duration kQuietBehindQueue = 3s;
 constexpr Duration kTick = 5s;
+// A guard sends a host the roster's news, or the time, more often than this.
+constexpr Duration kRosterSilence = wire::kTimeOnlyWait + 5s;
 // A tick that comes this late means that the machine slept.
 constexpr Duration kSleep = 30s;
 // Before a relay that is not its guard is asked for the roster. A host that did so as its outage
@@ -103,7 +105,7 @@ Origin::Origin(Loop& loop, Options options)
     context.has_listed_keys = [this, colour] { return feeds_.has_heard(colour); };
     context.on_guard_rejected = std::bind_front(&VanguardWatch::ask_all, &watch);
     watch.on_changed = review_soon;
-    if (host) watch.start_heartbeat();
+    if (host) watch.keep_heartbeat();
     context.on_guard_timed = [this, colour, host](const NodeId& /*guard*/, Duration elapsed) {
       // After its own outage, a client's roster may be too old to wait out a pause of minutes.
       if (!host) feeds_.end_pause(colour);
@@ -312,6 +314,8 @@ void Origin::tick() {
   const auto none_answers = [this](Colour colour) { return guards_.none_answers(colour); };
   for (const Colour colour : kColours) {
     of_colour(seclusions_, colour).set_failing(none_answers(colour));
+    if (options_.kind == Kind::kHost && !of_colour(vanguards_, colour).has_heartbeat())
+      check_quiet_guards(colour, kRosterSilence);
   }
   if (!has_pins_ || std::ranges::any_of(kColours, none_answers)) update_pins();
   // With no roster there are no circuits, whose delay would show that a bridge is silent.
@@ -457,6 +461,7 @@ std::unique_ptr<Circuit> Origin::fork(Colour colour, const std::shared_ptr<Trunk
 std::unique_ptr<Circuit> Origin::connect(Colour colour, const NodeId& last, wire::HopRole request,
                                          const std::optional<DhPublic>& key,
                                          const StemSource& stems) {
+  if (std::holds_alternative<wire::Join>(request)) stay_alert(colour);
   const RelayInfo* relay = settled().find(last);
   // A pinnable relay may be this node's guard, and must not learn what it visits or hosts. All of
   // them are refused alike, so naming one tells the other side nothing.

@@ -68,6 +68,8 @@ class Origin {
 
   // A visit is waiting for that colour to be ready, so it ends any long pause between tries.
   void hurry(Colour colour);
+  // A host notices a silent guard in seconds only for a while after this, or after a visit.
+  void stay_alert(Colour colour) { of_colour(vanguards_, colour).keep_heartbeat(); }
   // The machine has woken, or has another network, so what failed before may work now.
   void reconnect();
   // See GuardFeeds.

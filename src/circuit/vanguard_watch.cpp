@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kSlack = 200ms;
 // Leaves time to find a standby and mend the points within 5 s of a cut.
 constexpr Duration kHeartbeat = wire::kLongestPulseGap + 250ms;
+constexpr Duration kQuietAfter = 15min;
 constexpr Duration kIdleLife = 10s;
 constexpr Duration kFirstPause = 1s;
 
@@ -57,9 +58,15 @@ void VanguardWatch::check(const PinPair& pair) {
   if (context_.vanguards[pair].heard < lately && !is_silent(pair) && is_pinned(pair)) ask(pair);
 }
 
-void VanguardWatch::start_heartbeat() {
+void VanguardWatch::keep_heartbeat() {
+  needed_until_ = context_.loop.now() + kQuietAfter;
+  if (!heartbeat_.running()) await_beat();
+}
+
+void VanguardWatch::await_beat() {
   heartbeat_.start(context_.random.between(kHeartbeat / 2, kHeartbeat), [this] {
-    start_heartbeat();
+    if (context_.loop.now() < needed_until_) await_beat();
+    if (!context_.carriers.empty()) keep_heartbeat();
     beat();
   });
 }
@@ -69,6 +76,7 @@ void VanguardWatch::start_heartbeat() {
 void VanguardWatch::beat() {
   std::set<NodeId> carriers;
   for (const Circuit* circuit : context_.followers) carriers.insert(circuit->path()[0]);
+  if (!has_heartbeat()) carriers.clear();
   std::set<PinPair> kept;
   for (const NodeId& guard : carriers) {
     const std::vector<PinPair> pairs = pairs_behind(guard);

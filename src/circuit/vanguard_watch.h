@@ -24,8 +24,10 @@ class VanguardWatch {
   void check(const PinPair& pair);
   // Probes every vanguard behind it that is not known to be silent.
   void ask_all(const NodeId& guard);
-  // For a host, whose visitors cannot tell it that they do not get through.
-  void start_heartbeat();
+  // For a host, whose visitors cannot tell it that they do not get through. It goes on until 15
+  // minutes after the last such call or session, since it is most of what an idle host sends.
+  void keep_heartbeat();
+  bool has_heartbeat() const { return heartbeat_.running(); }
   // The guards or the pins may have changed.
   void review();
 
@@ -53,6 +55,7 @@ class VanguardWatch {
   std::vector<PinPair> pairs_behind(const NodeId& guard) const;
   bool is_pinned(const PinPair& pair) const;
   bool all_silent(const NodeId& guard) const;
+  void await_beat();
   void beat();
   void ask(const PinPair& pair);
   void send(const PinPair& pair);
@@ -72,6 +75,7 @@ class VanguardWatch {
   const Pins& pins_;
   std::map<PinPair, Probe> probes_;
   Timer heartbeat_;
+  Time needed_until_{};
 };
 
 }  // namespace lh

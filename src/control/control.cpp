@@ -117,6 +117,7 @@ class ControlConnection : public std::enable_shared_from_this<ControlConnection>
       allow_fields(request, {});
       listens_ = true;
       reply.send({{"events", true}});
+      server_.on_listener();
     });
   }
 

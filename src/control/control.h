@@ -60,6 +60,7 @@ class ControlServer {
   // Sends a line to each connection that has asked for "events".
   void announce(const Json& event);
   bool has_listeners() const;
+  Callback<> on_listener;
   // Ends every connection and drops the handlers, before what they refer to is destroyed.
   void close();
 

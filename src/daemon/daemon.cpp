@@ -156,7 +156,7 @@ int Daemon::run(const std::function<Json()>& status) {
   });
   control_.handle("reload", {},
                   [this](const Json& /*request*/, const Reply& reply) { answer_reload(reply); });
-  watch_for_changes();
+  control_.on_listener = [this] { watch_for_changes(); };
   log_troubles();
   warn_of_open_keys(state_.path());
   log::info("Lanternhouse {} {} started", LH_VERSION, role_);
@@ -217,8 +217,11 @@ void Daemon::log_troubles() {
 }
 
 void Daemon::watch_for_changes() {
-  next_announcement_.start(kAnnounceEvery, [this] { watch_for_changes(); });
-  announce_now();
+  if (next_announcement_.running()) return;
+  next_announcement_.start(kAnnounceEvery, [this] {
+    if (control_.has_listeners()) watch_for_changes();
+    announce_now();
+  });
 }
 
 void Daemon::announce_now() {

@@ -136,7 +136,15 @@ Reception::Duty Service::duty() {
   return siblings_.is_leader_fresh() ? Reception::Duty::kStandBy : Reception::Duty::kHold;
 }
 
+// Another host may take over during a short absence, so this one must notice each.
+void Service::stay_alert() {
+  if (membership_.siblings().empty()) return;
+  origin_.stay_alert(colour_of(key()));
+  alert_.start(5min, [this] { stay_alert(); });
+}
+
 void Service::follow_membership() {
+  if (!alert_.running()) stay_alert();
   follow_role();
   reception_.review_held();
   const Membership::Sibling* leader = membership_.leader();

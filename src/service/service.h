@@ -108,6 +108,7 @@ class Service {
   Publisher::Options publishing();
   bool merge(const wire::Descriptor& shown);
   Reception::Duty duty();
+  void stay_alert();
   void follow_membership();
   void follow_role();
   void follow_readers();
@@ -153,6 +154,7 @@ class Service {
   std::optional<Time> cut_off_;
   Timer health_{origin_.loop()};
   Timer audit_{origin_.loop()};
+  Timer alert_{origin_.loop()};
 };
 
 }  // namespace lh

@@ -142,6 +142,17 @@ TEST_F(GuardWatchInCrowd, AnIdleClientRestsBeforeItDialsAgainUntilAVisitNeedsTha
   EXPECT_FALSE(rests());
 }
 
+TEST_F(GuardWatchInCrowd, OnANewNetworkAGuardThatFailedIsDialledAtOnce) {
+  start(1h);
+  watch_->check(guard_.peer.id);
+  links_.give_up_dial(guard_.peer.id);
+  ASSERT_TRUE(run_until(loop_, [&] { return watch_->stood_in_for(guard_.peer.id); }));
+  watch_->hurry(Colour::kAmber);
+  EXPECT_EQ(links_.link_count(), 0);
+  watch_->retry_now(Colour::kAmber);
+  EXPECT_EQ(links_.link_count(), 1);
+}
+
 TEST_F(GuardWatchInCrowd, ARestartedClientGivesUpASlowFirstDialAndRests) {
   start(1min);
   links_.probe(guard_.peer, [](bool /*alive*/) {});

@@ -10,6 +10,7 @@
 #include "client/client.h"
 #include "director.h"
 #include "programs.h"
+#include "report.h"
 #include "running.h"
 #include "support/setting.h"
 
@@ -17,7 +18,7 @@ namespace lh::sim {
 namespace {
 
 constexpr std::string_view kNetwork = R"(
-duration_s = 600
+duration_s = {2}
 warm_up_s = 30
 lead_in_s = 0
 [[machines]]
@@ -36,8 +37,8 @@ name = "client"
 
 // A host with one service of each colour, named after it. Each node has its own machine.
 struct OneHost : testing::Test {
-  explicit OneHost(int delay_ms = 0, int relays = 24)
-      : cast(Scenario::parse(fmt::format(kNetwork, delay_ms, relays), "network"),
+  explicit OneHost(int delay_ms = 0, int relays = 24, int seconds = 600)
+      : cast(Scenario::parse(fmt::format(kNetwork, delay_ms, relays, seconds), "network"),
              setting("LH_FIRST_SEED", 1)) {
     const Acting acting(host.node);
     while (services.size() < 2) {
@@ -298,6 +299,60 @@ TEST_P(ColourLimits, DelayBehindOneGuardLowersOnlyThatColoursLimitOnJoins) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Each, ColourLimits, testing::Values(Colour::kAmber, Colour::kBlue));
+
+// It has had no visitor for 15 minutes.
+struct UnvisitedHost : OneHost {
+  UnvisitedHost() : OneHost(0, 24, 3600) { run_for(15min); }
+
+  // In the next minute. A pulse is about 60, since each beat crosses two links.
+  int stem_cells() {
+    const auto so_far = [this]() -> int {
+      return report(cast)["causes"]["host"]["stem"]["messages"];
+    };
+    const int before = so_far();
+    run_for(1min);
+    return so_far() - before;
+  }
+  Duration time_to_notice_a_silent_guard() {
+    const NodeId guard = [this] {
+      const Acting acting(host.node);
+      const Pins pins = restore_pins(Path(kState) / "guards", {}).value();
+      return pins.guards_of(Colour::kAmber).pins.at(0).id;
+    }();
+    host.node.on_log = [this](log::Level /*level*/, std::string_view line) {
+      noticed |= line.find("a guard does not answer") != std::string_view::npos;
+    };
+    for (const Member& member : cast.members) {
+      if (member.history.id == guard) member.node.machine.cut();
+    }
+    Duration waited{};
+    for (; !noticed && waited < 2min; waited += 1s) run_for(1s);
+    return waited;
+  }
+
+  bool noticed = false;
+};
+
+TEST_F(UnvisitedHost, HasNoPulseAndStillLeavesASilentGuard) {
+  EXPECT_LT(stem_cells(), 20);
+  EXPECT_LE(time_to_notice_a_silent_guard(), 35s);
+  EXPECT_TRUE(is_reached());
+}
+
+TEST_F(UnvisitedHost, IsAlertAgainBehindTheGuardThatCarriesAVisit) {
+  ASSERT_TRUE(is_reached());
+  EXPECT_NEAR(stem_cells(), 70, 20);
+  EXPECT_LE(time_to_notice_a_silent_guard(), 5s);
+}
+
+TEST_F(UnvisitedHost, StaysAlertWhileAnotherHostHasItsKey) {
+  Host::Options standby = options;
+  standby.services = {options.services.front()};
+  standby.services.front().precedence = Precedence::kStandby;
+  launch<Host>(cast.add(*cast.machines[3][0], 3, Role::kHost), standby);
+  run_for(17min);
+  EXPECT_GT(stem_cells(), 100);
+}
 
 }  // namespace
 }  // namespace lh::sim
