@@ -1,7 +1,7 @@
 """How many visits one address serves, on real processes: docs/performance.md has the method.
 
     python3 -m bench.crowd 60000 90000              # visits a minute to offer, in turn
-    python3 -m bench.crowd 240000 --cores 4
+    python3 -m bench.crowd 240000 --cores 4 [--loops]
     python3 -m bench.crowd 360000 --hosts 4
 
 It prints one line of JSON for each rate, and stops after the first that fails. $LANTERNHOUSE names
@@ -22,6 +22,7 @@ from typing import Any
 
 from tests.e2e.harness import BINARY, Host, Lab, eventually
 from tests.e2e.harness.program import ROOT
+from tests.e2e.harness.replicas import service_of
 
 CROWD = BINARY.parent / "tools/crowd"
 # Seconds for new clients to be ready, and then for their load to rise to its rate.
@@ -66,8 +67,8 @@ class Bench:
         self.network = lab.network(relays=options.relays, authorities=1)
         self.relays = [relay.pid for relay in self.network.relays() if relay.pid]
         self.hosts = [self.start_host(each) for each in own]
-        for host in self.hosts if options.hosts > 1 else []:
-            eventually(lambda: len(host.status()["services"][0]["instances"]) == len(own))
+        if (count := options.hosts * (options.cores if options.loops else 1)) > 1:
+            eventually(lambda: all(len(service_of(it)["instances"]) == count for it in self.hosts))
 
     def spawn(self, *command: object, **more: Any) -> subprocess.Popen[bytes]:
         process = self.lab.enter_context(subprocess.Popen([str(it) for it in command], **more))
@@ -83,7 +84,8 @@ class Bench:
         self.spawn(ROOT / "build/tools/crowd", "site", site)
         eventually(site.exists)
         flags = ["--network", self.network.file, f"--port=80=unix:{site}", "--framed"]
-        flags += [f"--threads={len(cores)}", *["--shared"] * (self.options.hosts > 1)]
+        flags.append(f"--{'loops' if self.options.loops else 'threads'}={len(cores)}")
+        flags += ["--shared"] * (self.options.loops or self.options.hosts > 1)
         pinned = ["taskset", "-c", ",".join(map(str, cores))]
         host = self.lab.own(Host(folder, ["serve", *flags], prefix=pinned))
         assert host.address
@@ -92,13 +94,13 @@ class Bench:
     def usage(self, clients: Sequence[int]) -> dict[str, list[float]]:
         return {
             "hosts": [cpu_seconds(host.pid) for host in self.hosts],
-            "loops": [cpu_seconds(host.pid, str(host.pid)) for host in self.hosts],
+            "first_threads": [cpu_seconds(host.pid, str(host.pid)) for host in self.hosts],
             "relays": [cpu_seconds(pid) for pid in self.relays],
             "clients": [cpu_seconds(pid) for pid in clients],
         }
 
     def joined(self) -> int:
-        return sum(int(host.status()["services"][0]["joined"]) for host in self.hosts)
+        return sum(int(service_of(host)["joined"]) for host in self.hosts)
 
     def offer(self, per_minute: int) -> dict[str, Any]:
         folder, seconds = self.lab.folder("crowd"), self.options.seconds
@@ -136,6 +138,7 @@ def main() -> None:
     parser.add_argument("rates", nargs="+", type=int, metavar="RATE")
     parser.add_argument("--hosts", type=int, default=1, help="that share the address")
     parser.add_argument("--cores", type=int, default=1, help="of each host, for it alone")
+    parser.add_argument("--loops", action="store_true", help="a loop for each of those cores")
     parser.add_argument("--relays", type=int, default=24)
     parser.add_argument("--clients", type=int, default=16)
     parser.add_argument("--seconds", type=int, default=15, help="at each rate")

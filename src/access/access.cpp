@@ -65,7 +65,7 @@ Transport::Options transport_options(const AccessSettings& access, const Path& s
 
 Access::Access(Loop& loop, const Path& state, AccessSettings settings)
     : loop_(loop), settings_(std::move(settings)) {
-  keep_route(state, settings_);
+  if (!state.empty()) keep_route(state, settings_);
   if (settings_.bridges.empty() || settings_.transport_proxy) return;
   transport_.emplace(loop, transport_options(settings_, state));
 }

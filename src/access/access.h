@@ -9,8 +9,8 @@ namespace lh {
 // The route that a user's settings ask for. It must outlive the client or host that uses it.
 class Access final : public Route {
  public:
-  // Notes in the folder which kinds of setting it has. Throws Error, or UsageError if one that was
-  // noted is missing.
+  // Notes in the folder, if any, which kinds of setting it has. Throws Error, or UsageError if one
+  // that was noted is missing.
   Access(Loop& loop, const Path& state, AccessSettings settings);
 
   // Whether the last daemon in that folder had any such setting. One that is started for the user

@@ -75,7 +75,7 @@ Origin::Origin(Loop& loop, Options options)
               .chain = options_.chain}) {
   const Digest& network = roster_.chain().network();
   if (!options_.state.empty()) pins_file_.emplace(loop, claim_pins_file(options_.state, roster_));
-  const auto saved = pins_file_ ? restore_pins(pins_file_->path(), network) : std::nullopt;
+  const auto saved = pins_file_ ? restore_pins(pins_file_->path(), network) : options_.pins;
   pins_ = saved.value_or(Pins{.network = network});
   // Release 0.1.0 stored none, and outsiders may be needed before the first update.
   if (saved && !pins_.split) pins_.split = random_.draw<Secret>();
@@ -255,7 +255,8 @@ void Origin::review() {
 void Origin::record_unfit_pins() {
   if (!unfit_) return;
   if (unfit_->note(*roster_.current(), pins_)) roster_.store_soon();
-  pins_.shunned = unfit_->newer_than(*roster_.current(), pins_);
+  const std::vector<NodeId> shunned = unfit_->newer_than(*roster_.current(), pins_);
+  if (std::exchange(pins_.shunned, shunned) != shunned) on_pins_changed();
 }
 
 // Sessions too, which resume on another path. A relay that is only marked down keeps what it
@@ -288,7 +289,7 @@ void Origin::settle() {
 // A guard that was used but not stored would be drawn afresh at the next start. So new pins wait
 // for the disk, and meanwhile the old ones serve. A review follows any change.
 void Origin::update_pins() {
-  if (saving_pins_ || roster_.periods().empty()) return;
+  if (options_.pins || saving_pins_ || roster_.periods().empty()) return;
   // Classes worked out from a roster of release 0.1.0 hold only if it is the last that was signed.
   if (has_pins_ && roster_.chain().signed_head().header.version == format1::kVersion) return;
   Pins next = pins_;
@@ -296,13 +297,17 @@ void Origin::update_pins() {
   saving_pins_ = true;
   const auto adopt = [this, next](const std::optional<std::string>& failure) {
     saving_pins_ = false;
-    if (failure) return;
-    pins_ = next;
-    has_pins_ = true;
-    review();
+    if (!failure) set_pins(next);
   };
   if (pins_file_) return pins_file_->save(wire::stored_form(next), adopt);
   loop_.defer(lifetime_.guard([adopt] { adopt(std::nullopt); }));
+}
+
+void Origin::set_pins(const Pins& pins) {
+  pins_ = pins;
+  has_pins_ = true;
+  on_pins_changed();
+  review();
 }
 
 void Origin::tick() {

@@ -42,6 +42,8 @@ class Origin {
     // For a host whose addresses are all made for this run. Until it has heard from the network
     // nobody knows them, so nobody can watch them appear, and it waits no longer than a client.
     bool new_addresses = false;
+    // Another origin's. It then draws none, and they change only by `set_pins`.
+    std::optional<Pins> pins;
   };
 
   Origin(Loop& loop, Options options);
@@ -56,6 +58,10 @@ class Origin {
   // The roster by which to choose and reach any relay that a stranger could be watching from.
   const Roster& settled() const { return *settled_->current(); }
   Callback<> on_settled_changed;
+  const Pins& pins() const { return pins_; }
+  void set_pins(const Pins& pins);
+  // It comes inside the call that changes them.
+  Callback<> on_pins_changed;
   // Whether it started with no stored guards, and so draws new ones.
   bool began_without_guards() const { return began_without_guards_; }
   // For lookups behind that colour's guard. It may be ahead of `roster`. Do not keep it.

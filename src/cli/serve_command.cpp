@@ -15,13 +15,28 @@
 namespace lh {
 namespace {
 
-// The loop keeps about a quarter of the work, so more than this would mostly wait for it.
+// The loop keeps over a third of the work, so more than this would mostly wait for it.
 constexpr unsigned kMostUsefulThreads = 6;
 
-std::size_t read_threads(const Arguments& arguments) {
+// For each loop, which is one of them.
+std::size_t read_threads(const Arguments& arguments, std::size_t loops) {
   const Setting* given = arguments.find("threads");
   if (given != nullptr) return given->number(1, 64);
-  return std::clamp(std::thread::hardware_concurrency(), 1U, kMostUsefulThreads);
+  return loops > 1 ? 1 : std::clamp(std::thread::hardware_concurrency(), 1U, kMostUsefulThreads);
+}
+
+// A loop for each core serves more visits than one loop with threads, once the host is too busy for
+// about three cores. It is off unless asked for, since visitors can count the loops, and each costs
+// the network as much upkeep as a host. See journal/host-loops.md.
+std::size_t read_loops(const Arguments& arguments, const AccessSettings& access) {
+  const Setting& given = arguments["loops"];
+  // A restart has twice as many instances for a moment.
+  const std::size_t loops = given.number(1, kMostInstances / 2);
+  if (loops == 1) return loops;
+  if (!arguments.flag("shared"))
+    given.fail("loops serve as hosts that share do, so give --shared too");
+  if (!access.bridges.empty()) given.fail("a host that uses bridges can have only one");
+  return loops;
 }
 
 // What a running host can change.
@@ -141,7 +156,8 @@ int serve(const Arguments& arguments) {
   const AccessSettings settings = read_access(arguments);
   options.pin_third_hop = arguments.flag("pin-third-hop");
   options.points_at_seats = !arguments.flag("separate-hello");
-  options.threads = read_threads(arguments) - 1;
+  const std::size_t loops = read_loops(arguments, settings);
+  options.threads = read_threads(arguments, loops) - 1;
   Reloadable given(arguments);
   options.services = std::move(given.services);
   options.network = NetworkFile::load(arguments["network"].path());
@@ -155,7 +171,7 @@ int serve(const Arguments& arguments) {
   for (ServiceConfig& service : options.services) service.replaces = keeps_place;
   daemon.watch_disk();
   node::Node node(daemon.loop(), daemon.state(), settings);
-  Host& host = node.start_host(daemon.state(), options);
+  Host& host = node.start_host(daemon.state(), options, loops);
   warn_of_loopback(std::exchange(options.services, {}));
   HostControl control(daemon.loop(), host, daemon.control(), daemon.state());
   // Standard output often ends on a disk, so an added service's address goes only to its maker.
@@ -173,6 +189,7 @@ int serve(const Arguments& arguments) {
     if (NetworkFile::load(now["network"].path()).id() != options.network.id()) {
       now["network"].fail("this is now another network's file; restart to change networks");
     }
+    read_loops(now, settings);
     const auto next = std::make_shared<const Reloadable>(now);
     host.reload(next->services, [&given, next, done](const auto& failure) {
       if (failure) return done(failure);
@@ -185,10 +202,10 @@ int serve(const Arguments& arguments) {
   };
   daemon.drain = [&](bool hurried, const Task& stop) {
     tenure.stop_replacing();
-    host.drain(hurried ? 0s : given.drain, stop);
+    node.drain_host(hurried ? 0s : given.drain, stop);
   };
   answer_sleep(daemon, node);
-  return daemon.run([&] { return host.status(); });
+  return daemon.run([&] { return node.host_status(); });
 }
 
 }  // namespace
@@ -227,7 +244,9 @@ Command serve_command() {
             Option::kSwitch},
            metrics_option(),
            {"drain", "TIME", "How long streams may go on after SIGTERM", Option::kValue, "5s"},
-           {"threads", "N", "Threads to use (default: one for each core, up to 6)"},
+           {"loops", "N", "Event loops for public services; needs --shared", Option::kValue, "1"},
+           {"threads", "N",
+            "Threads for each loop (default: 1, or for a lone loop the cores, up to 6)"},
            source_option(),
            {"separate-hello", "",
             "Keep no introduction points at directories; =false is quicker, but shows them more",

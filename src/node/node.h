@@ -8,6 +8,8 @@
 
 namespace lh::node {
 
+class ExtraLoops;
+
 // A client, a host or one of each, with the way by which they reach the network. The daemons and
 // the library both run one. The two roles share nothing but that way: each has its own folder, and
 // so its own pins, links and roster.
@@ -15,16 +17,25 @@ class Node {
  public:
   // The caller has locked `state`. Throws as Access does.
   Node(SystemLoop& loop, const Path& state, const AccessSettings& access);
+  ~Node();
 
   // Once each, with the role's folder. The source, the route and the keyring are filled in
   // here. They throw as the role's constructor does.
   Client& start_client(const Path& state, Client::Options options);
-  Host& start_host(const Path& state, Host::Options options);
+  // For `loops`, see ExtraLoops.
+  Host& start_host(const Path& state, Host::Options options, std::size_t loops = 1);
   // Null until it is started.
   Client* client() { return client_ ? &*client_ : nullptr; }
   Host* host() { return host_ ? &*host_ : nullptr; }
   // Of the client that has, or will have, that folder.
   Keyring& keyring(const Path& state);
+
+  // As the host's own, for all its loops together.
+  Json host_status();
+  void drain_host(Duration longest, const Task& done);
+  // For a host that was started with another's pins: their latest form, and a roster that lists
+  // them. It dials nobody else from now on.
+  void follow(const Pins& pins, ByteSpan roster);
 
   // Cuts its connections and stops the loop's clock, so that it sends nothing and never wakes by
   // itself. To the roles this is as if the machine were suspended: no guard is blamed, and no wait
@@ -39,12 +50,13 @@ class Node {
   void reconnect();
 
   SystemLoop& loop_;
-  const std::optional<Endpoint> source_;
+  const AccessSettings settings_;
   Access access_;
   SwitchedRoute route_{loop_, access_};
   std::optional<Keyring> keys_;
   std::optional<Client> client_;
   std::optional<Host> host_;
+  std::unique_ptr<ExtraLoops> extra_loops_;
   Lifetime lifetime_;
 };
 

@@ -16,10 +16,12 @@ class SwitchedRoute final : public Route {
   // Those connections now fail, and the dials that were waiting begin.
   void switch_on();
   bool is_on() const { return on_; }
+  // From now on it allows no other peer.
+  void keep_to(std::vector<NodeId> peers) { only_ = std::move(peers); }
 
   Opening open(const NodeId& id, const Endpoint& address, Opened opened) override;
   bool allows(const NodeId& id, const Endpoint& address) const override {
-    return inner_.allows(id, address);
+    return (!only_ || std::ranges::count(*only_, id) > 0) && inner_.allows(id, address);
   }
   bool is_direct() const override { return inner_.is_direct(); }
   std::vector<Bridge> bridges() const override { return inner_.bridges(); }
@@ -33,6 +35,7 @@ class SwitchedRoute final : public Route {
   Scheduler& scheduler_;
   Route& inner_;
   bool on_ = true;
+  std::optional<std::vector<NodeId>> only_;
   std::list<Member*> members_;
 };
 

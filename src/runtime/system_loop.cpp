@@ -64,6 +64,7 @@ struct SystemLoop::State {
   // The first is the bell that other threads ring, and the rest are signals.
   std::list<Watch> records;
   int bell = -1;
+  std::size_t loops = 1;
   bool signal_is_kernels = false;
   std::atomic<bool> stopped = false;
   std::atomic<Time> clock_stopped_at = Time::max();
@@ -135,8 +136,10 @@ void SystemLoop::hold_disk(bool held) {
 std::size_t SystemLoop::open_file_limit() const {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
-  return limit.rlim_cur;
+  return limit.rlim_cur / state_->loops;
 }
+
+void SystemLoop::share_files_among(std::size_t loops) { state_->loops = loops; }
 
 LocalReaders& SystemLoop::local_readers() { return *state_->readers; }
 

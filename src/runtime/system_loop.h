@@ -35,6 +35,8 @@ class SystemLoop : public Loop, public DiskHold {
   bool seen_listening(const SocketAddress& address) override;
   bool has_route(const Endpoint& to) const override;
   std::size_t open_file_limit() const override;
+  // From now on that is this loop's equal part of the process's limit.
+  void share_files_among(std::size_t loops);
   std::unique_ptr<Workers::Pool> start_threads(std::size_t count, Workers::Use use) override;
   std::unique_ptr<Store> open_store(const Path& file, std::size_t most_bytes) override;
 

@@ -35,7 +35,10 @@ Digest digest_of_usable(const Roster& roster) {
   return hash("usable relays", {ids});
 }
 
-bool has_own_key(const ServiceConfig& config) { return config.key.has_value(); }
+Secret id_for(const Host::Options& options, Random& random) {
+  if (options.id) return *options.id;
+  return options.new_addresses ? random.draw<Secret>() : host_id(options.state, random);
+}
 
 std::optional<std::string> complaint_in(const Json& service) {
   if (service.contains("unwell")) return service["unwell"].get<std::string>();
@@ -59,12 +62,12 @@ Host::Host(Loop& loop, const Options& options)
                      .pin_third_hop = options.pin_third_hop,
                      .threads = options.threads,
                      .route = options.route,
-                     .new_addresses = options.new_addresses}),
+                     .new_addresses = options.new_addresses,
+                     .pins = options.pins}),
       rings_(origin_.roster(), [] {}),
       upkeep_{{{origin_, rings_, Colour::kAmber}, {origin_, rings_, Colour::kBlue}}},
       commons_{origin_, upkeep_, SessionCommons(loop), options.points_at_seats,
-               options.new_addresses ? origin_.random().draw<Secret>()
-                                     : host_id(state_, origin_.random())},
+               id_for(options, origin_.random())},
       drain_(loop),
       reminder_(loop),
       pulse_(loop) {
@@ -92,8 +95,10 @@ Host::Host(Loop& loop, const Options& options)
     if (std::exchange(signed_time_, time) <= time) return;
     for (auto& [name, entry] : services_) entry.service->renew_points();
   });
-  configure(options.services);
-  Identity::forget_keyless_addresses(state_);
+  if (!state_.empty()) {
+    configure(options.services);
+    Identity::forget_keyless_addresses(state_);
+  }
   take_pulse();
 }
 
@@ -115,7 +120,7 @@ StoredServices Host::to_read(const std::vector<ServiceConfig>& configs, bool rep
   }
   if (!replacing) return all;
   for (const auto& [name, entry] : services_) {
-    if (!entry.configured && !has_own_key(entry.config)) all.push_back({entry.config});
+    if (!entry.configured && stores(entry.config)) all.push_back({entry.config});
   }
   return all;
 }
@@ -167,7 +172,7 @@ void Host::check_clients(const StoredService& found) const {
   const ServiceConfig& config = found.config;
   const auto held = guest_files_.find(config.name);
   const bool unsettled = held != guest_files_.end() && !held->second->settled();
-  if (has_own_key(config) || (!found.guests && !unsettled)) return;
+  if (!stores(config) || (!found.guests && !unsettled)) return;
   // One lost line must not open a service to everyone.
   if (!config.clients || admits_any_key(config.clients)) {
     throw UsageError(
@@ -212,7 +217,7 @@ void Host::off_loop(const Task& work, std::size_t services, const Task& then,
 void Host::prepare(const ServiceConfig& config, const DiskDone& done) {
   const auto found = std::make_shared<StoredServices>(read({config}, false));
   const Task succeed = [done] { done(std::nullopt); };
-  if (has_own_key(config)) return origin_.loop().defer(lifetime_.guard(succeed));
+  if (!stores(config)) return origin_.loop().defer(lifetime_.guard(succeed));
   off_loop([state = state_, found] { store_keys(state, *found); }, 1, succeed, done);
 }
 
@@ -222,7 +227,7 @@ void Host::reload(const std::vector<ServiceConfig>& configs, const DiskDone& don
   const Task follow_requests = [this, found] {
     std::erase_if(*found, [this](const StoredService& one) {
       const auto held = services_.find(one.config.name);
-      return !one.configured && (held == services_.end() || has_own_key(held->second.config));
+      return !one.configured && (held == services_.end() || !stores(held->second.config));
     });
     for (StoredService& one : *found) {
       if (!one.configured) one.config = entry(one.config.name).config;
@@ -270,7 +275,7 @@ Service& Host::add(const ServiceConfig& config) {
 
 Service& Host::install(StoredService found) {
   const std::string name = found.config.name;
-  const bool stored = !has_own_key(found.config);
+  const bool stored = stores(found.config);
   Entry& entry = services_[name];
   const Readers listed = entry.service ? entry.config.clients : found.listed;
   entry.config = std::move(found.config);
@@ -297,19 +302,23 @@ Service& Host::install(StoredService found) {
 void Host::apply(Entry& entry, const Identity& identity, const Revocations::List& revoked) {
   ServiceConfig whole = entry.config;
   whole.clients = all_clients(entry.config, entry.guests->allowed());
-  if (entry.service) return entry.service->configure(identity, whole);
+  if (entry.service) {
+    entry.service->configure(identity, whole);
+    return on_service_changed(whole.name);
+  }
   entry.service = std::make_unique<Service>(commons_, identity, whole, revoked);
   entry.service->on_revocations = [this, &entry] {
     store_revocations(entry);
     unlist_revoked(entry);
   };
   entry.service->on_reachable = [this, name = whole.name, key = identity.key()] {
+    on_service_changed(name);
     on_reachable(name, key);
   };
 }
 
 void Host::store_revocations(Entry& entry) {
-  if (has_own_key(entry.config)) return;
+  if (!stores(entry.config)) return;
   if (!entry.revoked_file)
     entry.revoked_file.emplace(origin_.loop(), service_file(state_, entry.config.name, ".revoked"));
   entry.revoked_file->save(stored_form(entry.service->membership().revocations().all()));
@@ -395,10 +404,10 @@ bool Host::remove(const std::string& name) {
   names_by_key_.erase(gone.mapped().service->key());
   gone.mapped().guests->on_change = nullptr;
   gone.mapped().service->withdraw();
-  if (!has_own_key(gone.mapped().config) && gone.mapped().guests->settled()) {
+  if (stores(gone.mapped().config) && gone.mapped().guests->settled()) {
     guest_files_.erase(gone.key());
   }
-  if (!has_own_key(gone.mapped().config)) {
+  if (stores(gone.mapped().config)) {
     const Task forget = [state = state_, name = gone.key(), key = gone.mapped().service->key()] {
       Identity::forget_address(state, name, key);
     };
@@ -406,6 +415,7 @@ bool Host::remove(const std::string& name) {
       if (failure) log::warning("{}", *failure);
     });
   }
+  on_service_changed(gone.key());
   on_removed(gone.key(), gone.mapped().service->key());
   return true;
 }

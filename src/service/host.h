@@ -13,6 +13,7 @@ class Host {
  public:
   struct Options {
     NetworkFile network;
+    // If empty, nothing is stored, and services come only by `carry`.
     Path state;
     std::optional<Endpoint> source;
     bool pin_third_hop = false;
@@ -24,6 +25,9 @@ class Host {
     // See Client::Options::hello_in_lookup, which needs it.
     bool points_at_seats = false;
     Route* route = nullptr;
+    // For one with no state folder: another host's pins, and what stands for the folder.
+    std::optional<Pins> pins;
+    std::optional<Secret> id;
   };
 
   // Throws as `configure` does.
@@ -39,6 +43,10 @@ class Host {
   Service& add(const ServiceConfig& config);
   // Does off the loop the writing that `add` would wait for, and throws as that does.
   void prepare(const ServiceConfig& config, const DiskDone& done);
+  // Starts or changes a service that another host has read and checked.
+  void carry(const ServiceConfig& config, const Identity& identity) {
+    install({.config = config, .identity = identity});
+  }
   // Resets its streams. False if there is none of that name.
   bool remove(const std::string& name);
 
@@ -52,7 +60,9 @@ class Host {
   Service* find(const std::string& name);
   // The same, but it throws UsageError.
   Service& require(const std::string& name) { return *entry(name).service; }
+  const ServiceConfig& config_of(const std::string& name) { return entry(name).config; }
   std::vector<std::string> names() const;
+  const Secret& id() const { return commons_.host_id; }
 
   // See Service::settled.
   bool settled() const;
@@ -76,6 +86,8 @@ class Host {
   Callback<const std::string&, const ServiceKey&> on_reachable;
   // It comes inside the call that removes the service.
   Callback<const std::string&, const ServiceKey&> on_removed;
+  // Before either of those, and inside any call that configures the service.
+  Callback<const std::string&> on_service_changed;
 
  private:
   struct Entry {
@@ -87,6 +99,7 @@ class Host {
     std::optional<SavedFile> listed_file;
   };
 
+  bool stores(const ServiceConfig& config) const { return !config.key && !state_.empty(); }
   StoredServices to_read(const std::vector<ServiceConfig>& configs, bool replacing) const;
   void check(const StoredServices& found, bool replacing) const;
   void check_key(const StoredService& found, const Service& running) const;

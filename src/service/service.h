@@ -69,6 +69,7 @@ class Service {
   }
   // It is reachable, or stands by for a host that has its entry.
   bool settled() const { return !trouble() || (standing_by() && membership_.introduced()); }
+  bool has_been_reachable() const { return announced_; }
   // The host's network is back.
   void wake();
   // The host has been frozen or cut off, so another may have taken over.

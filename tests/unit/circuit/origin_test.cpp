@@ -8,6 +8,7 @@
 #include "support/loopback.h"
 #include "support/temp_folder.h"
 #include "support/test_network.h"
+#include "wire/codec.h"
 
 namespace lh {
 namespace {
@@ -86,6 +87,25 @@ TEST_F(OriginTest, NeitherGuardCanHoldBackAClientsRoster) {
                         .state = state_,
                         .chain = std::make_shared<Chain>(network_.chain)});
   expect_news_from_either(client);
+}
+
+TEST_F(OriginTest, OneWithAnothersPinsDrawsNoneAndCanBeKeptUpToDate) {
+  ASSERT_TRUE(follows_both());
+  const Bytes first = wire::encode(host_->pins());
+  Origin second(loop_,
+                {.kind = Origin::Kind::kHost, .network = network_.file, .pins = host_->pins()});
+  std::optional<Pins> told;
+  host_->on_pins_changed = [&] { told = host_->pins(); };
+
+  // A host with too few guards pins any new one.
+  const Source newcomer(loop_, network_.file);
+  announce({guard(newcomer, Colour::kAmber)});
+  ASSERT_TRUE(
+      run_until(loop_, [&] { return told && second.roster()->find(newcomer.peer.id) != nullptr; }));
+  run_for(loop_, 100ms);
+  EXPECT_EQ(wire::encode(second.pins()), first);
+  second.set_pins(*told);
+  EXPECT_TRUE(second.pins().guards_of(Colour::kAmber).contains(newcomer.peer.id));
 }
 
 TEST_F(OriginTest, NewsForALookupComesThroughItsOwnGuardAndStaysBehindIt) {

@@ -1,0 +1,91 @@
+"""A host with several event loops. bench/crowd.py measures what they gain."""
+
+import signal
+import subprocess
+
+import pytest
+from harness import echo, eventually, read_exactly, run
+from harness.replicas import Replicas, service_of, serving, visit
+
+LOOPS = "--shared", "--loops=3"
+
+
+def all_serve(host):
+    eventually(lambda: serving(host) == 3, "each loop to serve")
+
+
+def echoes(stream):
+    stream.sendall(b"still here")
+    return read_exactly(stream, 10) == b"still here"
+
+
+def many_streams(lab, client, address):
+    """So many that each loop is all but sure to have one."""
+    return [lab.enter_context(client.connect(address, user=f"u{n}")) for n in range(30)]
+
+
+def test_status_counts_the_visits_of_every_loop_and_a_restart_loses_none(lab, network, client):
+    site = Replicas(lab, network)
+    old = site.start("old", *LOOPS, "--drain=60s")
+    assert old.address == site.address
+    all_serve(old)
+    assert {visit(client, site.address).by for _ in range(30)} == {"old"}
+    assert service_of(old)["joined"] >= 30
+    with site.visited(client) as crowd:
+        new = site.replace(old, "new", *LOOPS)
+        assert old.wait() == 0
+        crowd.wait_for("new")
+    assert crowd.failures() == []
+    eventually(lambda: serving(new) >= 3)
+
+
+def test_streams_on_every_loop_outlast_a_reload_and_a_drain(lab, network, client):
+    host = lab.host_many(network, {"site": {80: lab.backend(echo)}}, *LOOPS, "--drain=10m")
+    address = host.address_of("site")
+    all_serve(host)
+    streams = many_streams(lab, client, address)
+    assert host.ask("reload") == {"reloaded": True}
+    assert all(echoes(stream) for stream in streams)
+    host.signal(signal.SIGTERM)
+    eventually(lambda: "stopping" in host.status().get("trouble", ""))
+    for stream in streams:
+        assert echoes(stream)
+        stream.close()
+    assert host.wait() == 0
+
+
+def test_no_loop_serves_strangers_once_a_reload_has_made_the_service_private(lab, network, client):
+    host = lab.host_many(network, {"site": {80: lab.backend(echo)}}, *LOOPS)
+    address, config = host.address_of("site"), host.state.parent / "host.toml"
+    all_serve(host)
+    streams = many_streams(lab, client, address)
+    config.write_text(config.read_text() + "private = true\n")
+    assert host.ask("reload") == {"reloaded": True}
+    for stream in streams:
+        with pytest.raises(ConnectionError):
+            echoes(stream)
+
+
+def test_loops_dial_only_the_stored_guards_and_nobody_while_asleep(lab, network):
+    host = lab.host(network, {80: lab.backend(echo)}, *LOOPS)
+    relays = {relay.listen: bytes.fromhex(relay.id) for relay in network.nodes()}
+
+    def peers():
+        lines = subprocess.check_output(["ss", "-Htnp", "state", "established"], text=True)
+        ends = [line.split()[3] for line in lines.splitlines() if f"pid={host.pid}," in line]
+        return [relays[end] for end in ends if end in relays]
+
+    # A first start also asks a stranger for the roster.
+    assert host.address
+    host.stop()
+    host.start()
+    assert host.address
+    links = eventually(lambda: len(found := peers()) >= 6 and found, "two guards for each loop")
+    assert all(peer in (host.state / "guards").read_bytes() for peer in links)
+    run("sleep", "--state", host.state)
+    assert peers() == []
+
+
+def test_loops_need_shared(network, tmp_path):
+    flags = "--network", network.file, "--state", tmp_path, "--port=80=127.0.0.1:1", "--loops=2"
+    assert "give --shared too" in run("serve", *flags, status=2).stderr
