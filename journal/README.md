@@ -84,6 +84,7 @@ and what went wrong. Today's figures are under `docs/`.
 | [choosing-instances](choosing-instances.md) | Which of several hosts a visitor tries, and how a call leaves one |
 | [standby](standby.md) | Two hosts with one key, by an election that has since been replaced |
 | [instances](instances.md) | Membership in place of that election: sharing, failing over and revoking |
+| [revocation-leases](revocation-leases.md) | Why a stalled host cannot serve a revoked client, and why `allow` does not travel |
 | [replace](replace.md) | Two processes on one state folder, and systemd |
 | [health-checks](health-checks.md) | A health check that visitors cannot fail |
 | [machine-faults](machine-faults.md) | Slow disks, stuck logs, truncated stores, a relay's memory and packets that vanish |

@@ -76,7 +76,7 @@ At first it stayed small and carried the newest. But a host whose standby is sto
 A random id in the state folder, hashed with the service's key, gives four bytes of each instance's id. A run that finds its own folder's last run silent drops it, and a client then knows that its sessions are lost. `--replace` uses the same bytes to find whose place to take.
 
 A copy of the folder had the same bytes at first. A model tester stalled the original for 4 s: the copy dropped it as its own last run, never knocked again, and both served. The id now takes in the file's inode, and an instance that has been heard beside
-another run of its host is never dropped at once. What is left is a clone of a whole disk that starts while the original is cut off. The original's streams are then reset, and both serve until it has noticed its absence or made its routine audit.
+another run of its host is never dropped at once. What is left is a clone of a whole disk that starts while the original is cut off. The original's streams are then reset, and [the clone must look for it](bugs/clone-passes-for-restart.md).
 
 ## What the random schedules found
 
@@ -124,10 +124,10 @@ Eight overloaded hosts that shared sent 46 knocks a second between them in the s
 
 `Succession`, `Contest`, `OriginRivals`, the 64-bit rank and its bands, the audits after a contest, after quiet and after a short absence, the publisher's step back after giving way, and the client's guess from a rank.
 
+Two later changes have their own entries: [a lease on the list of clients](revocation-leases.md), and [publishing for a host that cannot](bugs/standby-idle-beside-unpublished-host.md).
+
 ## Not done
 
-- A host that answers knocks but cannot publish keeps its standby idle, where the election replaced it. Calling it unwell would make two hosts swap for as long as their arc is down.
-- A line that stalls for under about 6 s is no absence, so a request from a client that was revoked meanwhile can still be served from its backlog. `revoke` names that host.
 - A certificate's generation. It would change the signing seed, so knocks and private entries of a lower one already fail to open. `Siblings::read` and the lookup must then refuse a lower one's public entries, and `Siblings` must drop its cached keys.
 - Cores as instances. They would share, with one `host` and several `start`s. A core that is found silent is dropped at once, as a last run is.
 - A public descriptor with three hosts is large. Two points each would fit in one cell, and was not measured.

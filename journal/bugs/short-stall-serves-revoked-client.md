@@ -1,7 +1,9 @@
-# A host whose line stalls briefly can serve a revoked client
+# A host whose line stalled briefly could serve a revoked client
 
-**Found** while [membership](../instances.md) was built. It is open.
+**Found** while [membership](../instances.md) was built.
 
-**Cause.** A stall of under about 6 s is no absence, so the host does not look for revocations before it works through its backlog. `revoke` names that host.
+**Cause.** A stall of under about 6 s was no absence, so the host did not look for revocations before it worked through its backlog.
 
-**Test.** `MembershipTest.AHostWhoseLineStallsBrieflyCanServeARevokedClient`, which is expected to fail. It drives `Membership` alone, so a cure in its callers must be mirrored in the fixture.
+**Fix.** [A lease on the list of clients](../revocation-leases.md).
+
+**Test.** `test_revocations.py::test_a_host_whose_line_stalled_takes_no_byte_from_a_client_revoked_meanwhile`, and `StreamGateTest.*`.

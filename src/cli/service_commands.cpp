@@ -109,8 +109,8 @@ std::string describe_revocation(const Json& answer) {
   std::string lines = "revoked: " + answer.at("revoked").get<std::string>();
   for (const Json& instance : answer.at("unconfirmed")) {
     lines += fmt::format(
-        "\nunconfirmed: instance {} has not answered. If it is alive, it may admit that client "
-        "until it is next in touch; run 'revoke' there too",
+        "\nunconfirmed: instance {} has not answered. If it is alive, it learns of this from the "
+        "descriptor; if this host is not healthy, run 'revoke' there too",
         instance.get<std::string>());
   }
   return lines;

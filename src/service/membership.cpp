@@ -22,6 +22,10 @@ wire::Minute expiry_from(WallTime now) {
   return std::chrono::ceil<wire::Minute::duration>(now + Membership::kSilentEntryLife);
 }
 
+bool keeps_descriptor(const Sibling& sibling) {
+  return sibling.liveness == Liveness::kAlive && sibling.serving && sibling.publishing;
+}
+
 template <class Test>
 bool any_of(const std::map<InstanceId, Sibling>& siblings, Test test) {
   return std::ranges::any_of(siblings, [&](const auto& held) { return test(held.second); });
@@ -101,6 +105,13 @@ void Membership::set_points(const std::vector<ListedPoint>& points) {
   if (std::exchange(self_.points, points) != points) edit();
 }
 
+// The new version also replaces a descriptor that was sealed for another's list of clients.
+bool Membership::set_stuck(bool stuck) {
+  if (std::exchange(stuck_, stuck) == stuck || siblings_.empty()) return false;
+  edit();
+  return true;
+}
+
 void Membership::set_revoked(const DhPublic& client, bool revoked, WallTime now) {
   changed_ |= note_revocations(revocations_.set(client, revoked, now));
 }
@@ -177,9 +188,9 @@ void Membership::note_absence(bool was_long) {
     sibling.liveness = Liveness::kUnknown;
     sibling.entry.expires.reset();
   }
-  // A sibling that shares cannot have taken its place, but may have revoked a client.
+  // A sibling that shares cannot have taken its place.
   const bool matters = any_of(siblings_, [this](const Sibling& sibling) {
-    return is_private() || !share(sibling.priority, self_.priority);
+    return !share(sibling.priority, self_.priority);
   });
   if (role_ != Role::kStandingBy && (was_long || matters)) look();
 }
@@ -188,7 +199,10 @@ void Membership::note_absence(bool was_long) {
 bool Membership::learn(const Instance& entry) {
   const auto [at, added] = siblings_.try_emplace(entry.id, Sibling{entry});
   Sibling& sibling = at->second;
-  if (added) sibling.met = ++meetings_;
+  if (added) {
+    sibling.met = ++meetings_;
+    std::erase_if(dropped_runs_, [&](const Instance& run) { return run.id == entry.id; });
+  }
   if (added || entry.version > sibling.version) {
     sibling.version = entry.version;
     sibling.priority = entry.priority;
@@ -249,12 +263,15 @@ void Membership::note_listed() {
 }
 
 wire::Knock Membership::knock_for(const InstanceId& id) const {
-  const Instance& entry = siblings_.at(id).entry;
-  Instance from = self_;
-  if (must_hold_back(siblings_.at(id))) from.points.clear();
-  return {.from = std::move(from),
+  wire::Knock knock = knock_for(siblings_.at(id).entry);
+  if (must_hold_back(siblings_.at(id))) knock.from.points.clear();
+  return knock;
+}
+
+wire::Knock Membership::knock_for(const Instance& entry) const {
+  return {.from = self_,
           .serving = role_ == Role::kServing && listed_,
-          .publishing = may_publish(),
+          .publishing = may_publish() && !stuck_,
           .your_version = entry.version,
           .you_expire = entry.expires.has_value(),
           .revocations = revocations_.newest(),
@@ -297,9 +314,11 @@ void Membership::take(const wire::Knock& knock) {
 }
 
 wire::KnockAnswer Membership::answer(const wire::Knock& knock) const {
+  const bool serving = role_ == Role::kServing && listed_;
   return {.version = self_.version,
           .priority = self_.priority,
-          .serving = role_ == Role::kServing && listed_,
+          .serving = serving,
+          .publishing = serving && !stuck_,
           .revoked_more = !knock.from.points.empty() && !revocations_.are_in(knock.revocations),
           .clients = clients_mark_};
 }
@@ -313,7 +332,8 @@ void Membership::note_answer(const InstanceId& id, Edition edition,
   if (answer.version >= sibling.version) {
     sibling.version = answer.version;
     sibling.priority = answer.priority;
-    sibling.serving = sibling.publishing = answer.serving;
+    sibling.serving = answer.serving;
+    sibling.publishing = answer.publishing;
     if (edition >= revoked_at_ && !answer.revoked_more) sibling.clients = answer.clients;
   }
   sibling.confirmed = std::max(sibling.confirmed, edition);
@@ -355,7 +375,11 @@ void Membership::note_silent(InstanceId id, std::uint32_t version, WallTime now)
         return it.entry.id.host == id.host && it.liveness == Liveness::kAlive;
       });
   if ((has_successor && !sibling.has_twin) || is_leaving(sibling.priority)) {
-    if (id.host == self_.id.host) dead_runs_.insert(id);
+    if (id.host == self_.id.host) {
+      dead_runs_.insert(id);
+      if (!is_leaving(sibling.priority) && !sibling.entry.points.empty())
+        dropped_runs_.push_back(sibling.entry);
+    }
     siblings_.erase(found);
     changed_ = true;
     // Or each restart would rank a step lower.
@@ -391,9 +415,16 @@ const Sibling* Membership::leader() const {
 // Of those that serve together, one publishes what the rest have only been told.
 bool Membership::is_first() const {
   return !any_of(siblings_, [this](const Sibling& sibling) {
-    return sibling.liveness == Liveness::kAlive && sibling.serving &&
+    return keeps_descriptor(sibling) &&
            std::tie(sibling.priority, sibling.entry.id) > std::tie(self_.priority, self_.id);
   });
+}
+
+// Taking over would also do, but then whoever can block an arc could move the service.
+bool Membership::must_stand_in() const {
+  const Sibling* best = leader();
+  return best != nullptr && best->serving && !is_leaving(self_.priority) &&
+         !any_of(siblings_, keeps_descriptor);
 }
 
 // A knock stops whoever it outranks, so visitors must first be able to find this one.
@@ -463,7 +494,7 @@ bool Membership::must_hear(const Sibling& sibling) const {
 }
 
 bool Membership::may_publish() const {
-  if (role_ != Role::kLooking) return role_ == Role::kServing;
+  if (role_ != Role::kLooking) return role_ == Role::kServing || must_stand_in();
   return is_informed() && !any_of(siblings_, std::bind_front(&Membership::must_hear, this));
 }
 

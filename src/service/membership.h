@@ -56,6 +56,9 @@ class Membership {
   // Until its fitness is known, it serves only if it is alone.
   void note_fitness_known();
   void set_points(const std::vector<ListedPoint>& points);
+  // It serves, and cannot get a descriptor to the directories, so another must do that for it.
+  // Returns whether there are others to tell of a change.
+  bool set_stuck(bool stuck);
   void set_revoked(const DhPublic& client, bool revoked, WallTime now);
   // From its own disk.
   void add_revocations(const Revocations::List& stored);
@@ -72,6 +75,7 @@ class Membership {
 
   // What the other instances say.
   wire::Knock knock_for(const InstanceId& id) const;
+  wire::Knock knock_for(const Instance& entry) const;
   void take(const wire::Knock& knock);
   wire::KnockAnswer answer(const wire::Knock& knock) const;
   // Each of these is about a knock that was made at that edition.
@@ -86,6 +90,9 @@ class Membership {
   Role role() const { return role_; }
   const Instance& self() const { return self_; }
   const std::map<InstanceId, Sibling>& siblings() const { return siblings_; }
+  // Those that it has taken for its own dead runs. If this host is a clone of a whole disk, one may
+  // be the original, and only cut off.
+  const std::vector<Instance>& dropped_runs() const { return dropped_runs_; }
   const Revocations& revocations() const { return revocations_; }
   bool is_private() const { return clients_.has_value(); }
   // Its configured clients, but for those that any host has revoked.
@@ -94,6 +101,7 @@ class Membership {
   // turned away by it, and could not read the descriptors that it sealed. Null if there is none.
   const Sibling* better_listed() const;
   Edition edition() const { return edition_; }
+  Edition revoked_at() const { return revoked_at_; }
   bool wants_lookup() const { return !looked_; }
   // Whether that instance should be knocked at now.
   bool owes(const Sibling& sibling) const;
@@ -109,8 +117,8 @@ class Membership {
   // Those that have not answered a knock with all its revocations.
   std::vector<InstanceId> unconfirmed() const;
 
-  // One that stands by leaves the descriptor to those that serve, so that its list of clients,
-  // which may be an old one, shuts nobody out.
+  // One that stands by leaves the descriptor to those that serve, unless all are stuck, so that its
+  // list of clients, which may be an old one, shuts nobody out.
   bool may_publish() const;
   DescriptorContents contents() const;
   // Whether `contents` has changed since the last call, in a way that no other instance publishes.
@@ -129,6 +137,7 @@ class Membership {
   bool must_hear(const Sibling& sibling) const;
   void seek_leader_of(const Sibling& idle);
   bool is_first() const;
+  bool must_stand_in() const;
   bool must_hold_back(const Sibling& sibling) const;
   bool is_informed() const { return looked_ && (fitness_known_ || siblings_.empty()); }
   void look();
@@ -147,6 +156,7 @@ class Membership {
   // was dropped is checked again if it is shown again, or two that had dropped each other would
   // never meet.
   std::set<InstanceId> dead_runs_;
+  std::vector<Instance> dropped_runs_;
   std::uint64_t meetings_ = 0;
   Revocations revocations_;
 
@@ -163,6 +173,7 @@ class Membership {
   bool starting_ = true;
   bool listed_ = false;
   bool introduced_ = false;
+  bool stuck_ = false;
   bool changed_ = false;
 };
 

@@ -15,6 +15,8 @@ using Role = Membership::Role;
 constexpr Duration kLongAbsence = 10s;
 // For another instance to look, and to say that it serves.
 constexpr Duration kLongestHandOver = 5s;
+// A descriptor that has failed gets this long, before the other instances are asked to publish it.
+constexpr Duration kStuckAfter = 5s;
 // It yields this long before its signing keys run out.
 constexpr auto kKeysMargin = 30s;
 
@@ -67,6 +69,8 @@ Service::Service(HostCommons& commons, const Identity& identity, const ServiceCo
   siblings_.on_change = [this] { follow_membership(); };
   points_.on_change = [this] { follow_points(); };
   sessions_.on_health = [this] { follow_health(); };
+  sessions_.guard = std::bind_front(&StreamGate::guard, &gate_);
+  gate_.on_stuck = [this] { sessions_.abort(); };
   reception_.duty = [this] { return duty(); };
   reception_.answer_knock = std::bind_front(&Siblings::answer_knock, &siblings_);
   publisher_.on_status = [this] {
@@ -124,6 +128,8 @@ bool Service::merge(const wire::Descriptor& shown) {
   const bool own =
       contents && !contents->instances.empty() && contents->instances.front().id == instance();
   if (!own) close_seat_points();
+  // It is only being outbid.
+  stuck_.stop();
   if (!contents) return false;
   const bool suffices = membership_.merge(*contents);
   publisher_.amend(membership_.contents(), membership_.readers());
@@ -132,8 +138,16 @@ bool Service::merge(const wire::Descriptor& shown) {
 }
 
 Reception::Duty Service::duty() {
-  if (serving()) return Reception::Duty::kServe;
-  return siblings_.is_leader_fresh() ? Reception::Duty::kStandBy : Reception::Duty::kHold;
+  if (!serving())
+    return siblings_.is_leader_fresh() ? Reception::Duty::kStandBy : Reception::Duty::kHold;
+  // So that it is renewed during the join.
+  siblings_.holds_lease();
+  return Reception::Duty::kServe;
+}
+
+// A lookup can bring a revocation and the lease at once, and sessions follow a moment later.
+bool Service::is_list_fresh() {
+  return siblings_.holds_lease() && admitted_at_ >= membership_.revoked_at();
 }
 
 // Another host may take over during a short absence, so this one must notice each.
@@ -147,6 +161,7 @@ void Service::follow_membership() {
   if (!alert_.running()) stay_alert();
   follow_role();
   reception_.review_held();
+  gate_.review();
   const Membership::Sibling* leader = membership_.leader();
   if (leader != nullptr && leader->confirmed == membership_.edition()) points_.note_published();
   if (revoked_ != membership_.revocations().all()) {
@@ -184,13 +199,14 @@ void Service::follow_role() {
 
 void Service::follow_readers() {
   const Readers& now = membership_.readers();
+  admitted_at_ = membership_.edition();
   if (now == admitted_) return;
   if (shuts_out(std::exchange(admitted_, now), now)) points_.renew();
   sessions_.set_clients(now);
 }
 
 void Service::update_descriptor() {
-  if (membership_.role() == Role::kStandingBy) {
+  if (membership_.role() == Role::kStandingBy && !membership_.may_publish()) {
     if (!publisher_.stopped()) publisher_.stop();
     return found_.clear();
   }
@@ -308,7 +324,21 @@ std::optional<std::string> Service::why_not_publishing() const {
   return has_descriptor() ? std::nullopt : trouble();
 }
 
+void Service::follow_publishing() {
+  const auto tell = [this](bool stuck) {
+    if (membership_.set_stuck(stuck)) siblings_.review_soon();
+  };
+  const Publisher::Status published = publisher_.status();
+  if (!serving() || cut_off_ || published.findable) {
+    stuck_.stop();
+    tell(false);
+  } else if (!published.under_way && !stuck_.running()) {
+    stuck_.start(kStuckAfter, [tell] { tell(true); });
+  }
+}
+
 void Service::check_reachable() {
+  follow_publishing();
   if (!has_descriptor()) return;
   if (publisher_.status().findable) {
     found_ = points_.listed();

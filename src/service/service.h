@@ -9,6 +9,7 @@
 #include "service/reception.h"
 #include "service/seat_points.h"
 #include "service/siblings.h"
+#include "service/stream_gate.h"
 
 namespace lh {
 
@@ -110,6 +111,7 @@ class Service {
   bool merge(const wire::Descriptor& shown);
   Reception::Duty duty();
   void stay_alert();
+  bool is_list_fresh();
   void follow_membership();
   void follow_role();
   void follow_readers();
@@ -121,6 +123,7 @@ class Service {
   void keep_seat_points();
   void close_seat_points();
   void update_descriptor();
+  void follow_publishing();
   void check_reachable();
   Json instances() const;
 
@@ -131,10 +134,12 @@ class Service {
   Upkeep& upkeep_ = commons_.upkeep.at(static_cast<std::size_t>(colour_of(key())));
   // As its sessions and points last had them.
   Readers admitted_;
+  Membership::Edition admitted_at_ = 0;
   // As `on_revocations` last gave them.
   Revocations::List revoked_;
   Membership membership_;
   Siblings siblings_;
+  StreamGate gate_{origin_.loop(), [this] { return is_list_fresh(); }};
   Sessions sessions_;
   Reception reception_;
   OriginNetwork network_;
@@ -156,6 +161,7 @@ class Service {
   Timer health_{origin_.loop()};
   Timer audit_{origin_.loop()};
   Timer alert_{origin_.loop()};
+  Timer stuck_{origin_.loop()};
 };
 
 }  // namespace lh

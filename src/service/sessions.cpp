@@ -208,9 +208,10 @@ void Sessions::open(Entry& session, wire::StreamId stream, std::uint16_t port) {
   BackendDial& dial = session.dials.add(std::make_unique<BackendDial>(
       offer->second.backend, workers_, std::move(file), awaited, alias, session.client));
   dial.is_wanted = [&session, stream] { return session.tunnel->is_wanted(stream); };
-  dial.on_connected = [&session, &dial, stream, header = std::move(header),
+  dial.on_connected = [this, &session, &dial, stream, header = std::move(header),
                        watch = std::weak_ptr(offer->second.health)](std::unique_ptr<Pipe> pipe) {
     if (const auto health = watch.lock()) pipe = health->follow(std::move(pipe), header.size());
+    if (session.client) pipe = guard(std::move(pipe));
     session.dials.remove(dial);
     session.tunnel->attach(stream, std::move(pipe), bytes_of(header));
   };

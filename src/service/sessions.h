@@ -92,6 +92,8 @@ class Sessions {
   // Resets every stream, and tells the clients.
   void abort();
 
+  // Each connection of a private service to its backend goes through this.
+  std::function<std::unique_ptr<Pipe>(std::unique_ptr<Pipe>)> guard = std::identity();
   // The last session has ended. The handler must not destroy this.
   Callback<> on_empty;
   // `ailment` or `is_health_known` has changed. The handler must not change the ports.

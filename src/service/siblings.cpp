@@ -23,7 +23,13 @@ constexpr Duration kLooseWatch = 60s;
 constexpr Duration kLongestSilentGap = 16s;
 // Visitors can make a host that stands by knock this often.
 constexpr Duration kFreshFor = 1s;
-constexpr Duration kLongestConfirmation = 10s;
+constexpr Duration kLease = 6s;
+// After a visitor's last byte, so that the next seldom waits.
+constexpr Duration kLeaseKept = 60s;
+// Time to publish a revocation, and then for every lease to run out.
+constexpr Duration kLongestConfirmation = 4s + kLease;
+// They span a minute. A host that is cut off for longer notices that, and looks for itself.
+constexpr int kKnocksAtOriginal = 6;
 // Time for an instance that has announced itself to publish, and to knock again.
 constexpr Duration kStrangerReturns = 10s;
 constexpr std::size_t kMostKeys = 8;
@@ -83,7 +89,8 @@ void Siblings::review() {
   membership_.drop_expired(origin_.roster().now());
   const auto& siblings = membership_.siblings();
   std::erase_if(contacts_, [&](const auto& held) { return !siblings.contains(held.first); });
-  if (!membership_.wants_lookup()) {
+  renew_lease();
+  if (!membership_.wants_lookup() && !lease_wants_lookup_) {
     lookup_timer_.stop();
     lookup_turn_.reset();
     lookup_.reset();
@@ -99,6 +106,7 @@ void Siblings::review() {
     }
     if (membership_.owes(sibling)) check(id, Kind::kUrgent);
   }
+  seek_original();
   answer_waiters();
 
   Time wake = waiters_.empty() ? Time::max() : waiters_.front().deadline;
@@ -116,8 +124,46 @@ void Siblings::review() {
   on_change();
 }
 
+// A check or lookup counts from its start, since its answer may have waited on a stalled line.
+Time Siblings::synced_with(const InstanceId& id) const {
+  const auto found = contacts_.find(id);
+  if (found == contacts_.end()) return Time::min();
+  return std::max(found->second.synced, found->second.unanswered ? looked_ : Time::min());
+}
+
+Time Siblings::lease_start() const {
+  Time start = now();
+  for (const auto& [id, sibling] : membership_.siblings()) start = std::min(start, synced_with(id));
+  return start;
+}
+
+bool Siblings::keeps_lease() const { return lease_asked_ > now() - kLeaseKept; }
+
+bool Siblings::holds_lease() {
+  if (!membership_.is_private()) return true;
+  if (!keeps_lease()) review_soon();
+  lease_asked_ = now();
+  return lease_start() > now() - kLease;
+}
+
+void Siblings::renew_lease() {
+  lease_wants_lookup_ = false;
+  if (!keeps_lease() || membership_.siblings().empty()) return;
+  if (!renewal_.running()) renewal_.start(kLease / 12, [this] { review(); });
+  for (const auto& [id, sibling] : membership_.siblings()) {
+    const Time synced = synced_with(id);
+    if (synced > now() - kLease / 2) continue;
+    if (contacts_[id].unanswered) {
+      lease_wants_lookup_ = true;
+    } else {
+      check(id, synced > now() - kLease ? Kind::kRoutine : Kind::kUrgent);
+    }
+  }
+}
+
 void Siblings::look_up() {
   hinted_ = false;
+  lookup_began_ = now();
   lookup_edition_ = membership_.edition();
   // Some seats may be slow or dead, and a host that knows of no other does without them all.
   lookup_timer_.start(std::max(kLeastLookup, origin_.patience(colour_, 2 * kToDirectory)), [this] {
@@ -153,6 +199,7 @@ void Siblings::end_lookup(bool learned) {
   lookup_.reset();
   lookup_turn_.reset();
   lookup_timer_.stop();
+  if (learned) looked_ = lookup_began_;
   const bool alone = membership_.siblings().empty();
   const bool too_soon =
       alone && !membership_.self().priority.preferred && now() < *started_ + kStandbyWaits;
@@ -204,6 +251,8 @@ void Siblings::end_check(InstanceId id, const SiblingCheck::Outcome& outcome) {
   contact.check.reset();
   contact.turn.reset();
   contact.checked = now();
+  contact.unanswered = !outcome.answer;
+  if (outcome.answer && !outcome.answer->revoked_more) contact.synced = began;
   const Liveness before = membership_.siblings().at(id).liveness;
   if (outcome.answer || outcome.busy) {
     contact.heard = now();
@@ -259,6 +308,29 @@ void Siblings::watch(bool hurried) {
   review_soon();
 }
 
+// One that gets this knock knocks back, so the answer is not needed.
+void Siblings::seek_original() {
+  if (membership_.dropped_runs().empty() || membership_.role() != Role::kServing ||
+      original_.knocks == kKnocksAtOriginal || original_.watcher) {
+    return;
+  }
+  original_.watcher = std::make_shared<WatchPace::Watcher>([this](bool /*hurried*/) {
+    original_.watcher.reset();
+    review_soon();
+    const std::vector<Instance>& runs = membership_.dropped_runs();
+    const KnockKey* key = online() ? key_for(origin_.roster().periods().front()) : nullptr;
+    if (key == nullptr || runs.empty() || origin_.strained(colour_)) return;
+    const Instance& run = runs[origin_.random().below(runs.size())];
+    original_.knocker = std::make_unique<Knocker>(origin_, colour_, *key,
+                                                  run.points[original_.knocks % run.points.size()],
+                                                  membership_.knock_for(run));
+    original_.knocker->on_answer = [this](const wire::KnockAnswer&) { original_.knocker.reset(); };
+    original_.knocker->on_miss = [this](Knocker::Miss) { original_.knocker.reset(); };
+  });
+  original_.pause.start(doubled(kRetryGap, ++original_.knocks, kLongestSilentGap),
+                        [this] { pace_.line_up(original_.watcher); });
+}
+
 bool Siblings::is_leader_fresh() {
   const Membership::Sibling* leader = membership_.leader();
   if (leader == nullptr) return false;
@@ -307,9 +379,7 @@ void Siblings::answer_waiters() {
   const std::vector<InstanceId> missing = membership_.unconfirmed();
   // A host that has just started has yet to learn of the others.
   const bool is_expected =
-      membership_.wants_lookup() || std::ranges::any_of(missing, [this](const InstanceId& id) {
-        return membership_.siblings().at(id).liveness != Liveness::kSilent;
-      });
+ membership_.wants_lookup() || !missing.empty();
   while (!waiters_.empty() && (!is_expected || waiters_.front().deadline <= now())) {
     origin_.loop().defer([done = std::move(waiters_.front().done), missing] { done(missing); });
     waiters_.erase(waiters_.begin());

@@ -29,7 +29,11 @@ class Siblings {
   // A visitor has come to an instance that stands by. True if its leader has only just been heard.
   // Otherwise that is checked now.
   bool is_leader_fresh();
-  // Calls `done` with those that have not confirmed its revocations, once no more are expected to.
+  // Whether it has every revocation that was made over a few seconds ago, on any host: each other
+  // instance has answered a knock since then, or else the directories have. Asking renews that.
+  bool holds_lease();
+  // Calls `done` with those that have not confirmed its revocations, once all have or their leases
+  // have run out.
   void await_confirmations(std::function<void(std::vector<InstanceId>)> done);
 
   // The membership may have changed.
@@ -41,6 +45,10 @@ class Siblings {
     // When it was last heard, and when a check of it last ended.
     Time heard = Time::min();
     Time checked{};
+    // When the last check began whose answer had no further revocations.
+    Time synced = Time::min();
+    // Its last check found it busy or silent.
+    bool unanswered = false;
     int silences = 0;
     Kind wanted = Kind::kRoutine;
     std::optional<Turnstile::Turn> turn;
@@ -55,12 +63,17 @@ class Siblings {
   bool online() const;
   const KnockKey* key_for(Period period);
   void review();
+  Time synced_with(const InstanceId& id) const;
+  Time lease_start() const;
+  bool keeps_lease() const;
+  void renew_lease();
   void look_up();
   void end_lookup(bool learned);
   void check(const InstanceId& id, Kind kind);
   void end_check(InstanceId id, const SiblingCheck::Outcome& outcome);
   std::optional<std::pair<Time, InstanceId>> next_watch() const;
   void watch(bool hurried);
+  void seek_original();
   void note_heard(const InstanceId& id);
   void answer_waiters();
 
@@ -79,12 +92,25 @@ class Siblings {
   std::unique_ptr<Lookup> lookup_;
   Membership::Edition lookup_edition_ = 0;
   bool hinted_ = false;
+  // When this lookup began, and the last that learned something.
+  Time lookup_began_{};
+  Time looked_ = Time::min();
+  Time lease_asked_ = Time::min();
+  bool lease_wants_lookup_ = false;
   // Set while it waits in the pace's line.
   std::shared_ptr<WatchPace::Watcher> watcher_;
   std::vector<Waiter> waiters_;
   // The lookup has had its time, or the next may begin.
   Timer lookup_timer_;
   Timer stranger_{origin_.loop()};
+  // See Membership::dropped_runs.
+  struct Search {
+    Timer pause;
+    int knocks = 0;
+    std::shared_ptr<WatchPace::Watcher> watcher;
+    std::unique_ptr<Knocker> knocker;
+  } original_{Timer(origin_.loop())};
+  Timer renewal_{origin_.loop()};
   Timer review_;
 };
 

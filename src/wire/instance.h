@@ -96,11 +96,13 @@ struct KnockAnswer {
   std::uint32_t version = 0;
   Priority priority;
   bool serving = false;
+  // It serves, and visitors can find it by a descriptor that it keeps published.
+  bool publishing = false;
   // It has revocations that the knock lacked, and will knock with them.
   bool revoked_more = false;
   ClientsMark clients = 0;
   Extensions<> extensions;
-  LH_FIELDS(version, priority, serving, revoked_more, clients, extensions)
+  LH_FIELDS(version, priority, serving, publishing, revoked_more, clients, extensions)
 };
 LH_MESSAGE(KnockAnswer);
 

@@ -1,6 +1,5 @@
 """Revocations outlast the hosts that made them, and lists that differ shut no client out."""
 
-import itertools
 import json
 import shutil
 import time
@@ -60,31 +59,34 @@ def test_a_host_that_was_off_learns_many_revocations_from_a_lone_hosts_descripto
     eventually(lambda: "clients" not in service_of(second))
 
 
-def test_a_host_whose_line_stalled_takes_no_request_from_a_client_revoked_meanwhile(
-    lab, site, client
-):
+def test_a_host_whose_line_stalled_takes_no_byte_from_a_client_revoked_meanwhile(lab, site, client):
     key, valve = key_of(site, client.state), Valve(lab)
-    first = site.start("a", "--shared", "--private")
-    second = site.start("b", "--shared", "--private", *valve.flags)
-    for host in (first, second):
-        assert host.address
-    for host in (first, second):
-        change(host, "allow", "alice", key)
-    eventually(lambda: serving(first) == 2 and serving(second) == 2)
-    users = (str(number) for number in itertools.count())
-    regular = next(user for user in users if visit(client, site.address, user).by == "b")
+    stalled = site.start("b", "--shared", "--private", *valve.flags)
+    assert stalled.address
+    change(stalled, "allow", "alice", key)
+    assert visit(client, site.address, "regular").by == "b"
+    stream = lab.enter_context(client.connect(site.address, 80, "open"))
+    other = site.start("a", "--shared", "--private")
+    eventually(lambda: other.status().get("services"))
+    change(other, "allow", "alice", key)
+    eventually(lambda: serving(other) == 2 and serving(stalled) == 2)
     valve.hold()
-    eventually(lambda: not service_of(second)["reachable"])
-    change(first, "revoke", "alice")
-    run("publish", "--state", first.state)
-    first.kill()
+    change(other, "revoke", "alice")
+    run("publish", "--state", other.state)
+    other.kill()
     before = site.origins["b"].paths.total()
     with ThreadPoolExecutor() as pool:
-        late = pool.submit(visit, client, site.address, regular)
-        time.sleep(0.2)
-        valve.release()
+        late = pool.submit(visit, client, site.address, "regular")
+        with pytest.raises(ConnectionError):
+            try:
+                stream.sendall(b"GET /late HTTP/1.1\r\nHost: x\r\n\r\n")
+                time.sleep(0.2)
+            finally:
+                valve.release()
+            stream.settimeout(90)
+            stream.recv(1)
         assert not late.result().by
-    eventually(lambda: "clients" not in service_of(second))
+    eventually(lambda: "clients" not in service_of(stalled))
     assert site.origins["b"].paths.total() == before
 
 

@@ -101,17 +101,19 @@ Finding check_entries(const Cast& cast) {
   return finding;
 }
 
-// From when that host must keep the client out. One that starts after the revoking host has had
-// time to publish must do so from its start.
+// From when that host must keep the client out: once the revoking host has had time to publish,
+// whatever befalls the other. Only a run that begins during a cut may not know of any other host.
 Time binds_from(const RevocationRecord& revocation, const Member& revoker, const Member& host) {
   if (&host == &revoker) return revocation.at;
   const Time published = revocation.at + kTimeToAgree;
   const bool was_published = !overlaps(out_of_touch(revoker), revocation.at, published);
   Time from = Time::max();
   for (const RunRecord& run : host.history.runs) {
-    if (was_published && run.service == revocation.service && run.began >= published &&
-        !overlaps(host.history.cuts, run.began - kSettling, run.began + kTimeToAgree))
-      from = std::min(from, run.began);
+    if (!was_published || run.service != revocation.service) continue;
+    // This run has ended those before it.
+    if (run.began < published) from = Time::max();
+    if (!overlaps(host.history.cuts, run.began - kSettling, run.began + kTimeToAgree))
+      from = std::min(from, std::max(run.began, published));
   }
   for (const auto& [begin, end] : together(revoker, host)) {
     const Time agreed = std::max(begin, revocation.at) + kTimeToAgree;

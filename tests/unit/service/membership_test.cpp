@@ -381,65 +381,39 @@ TEST_F(MembershipTest, ACopyOfAWholeMachineIsNotTakenForARestart) {
   EXPECT_EQ(roles(), "S--");
 }
 
-// A known issue: the promise is expected to fail.
-TEST_F(MembershipTest, AHostThatCannotPublishCanKeepItsStandbyIdle) {
-  Membership& first = start(kPlain);
-  Membership& standby = start(kStandby);
-  cannot_publish = &first;
-  first.set_points({{.token = {{9}}}});
-  watch(standby, first);
-  const auto is_reachable = [&] {
-    return std::ranges::any_of(all, [&](const Membership& host) {
-      const Instance* entry = find_instance(descriptor, host.self().id);
-      return host.role() == Role::kServing && entry != nullptr &&
-             entry->points == host.self().points;
-    });
-  };
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_reachable()), "is_reachable");
+TEST_F(MembershipTest, AnotherPublishesForAHostThatCannotAndNothingMoves) {
+  for (const auto& [config, expected] : {std::pair(kPlain, "S-"), std::pair(kShared, "SS")}) {
+    all.clear();
+    descriptor = {};
+    // Of those that share, the highest would otherwise publish for the rest.
+    Membership& first = start(config, 9);
+    const Membership& second = start(config, 8);
+    cannot_publish = &first;
+    first.set_points({{.token = {{9}}}});
+    first.set_stuck(true);
+    settle();
+    EXPECT_EQ(roles(), expected);
+    EXPECT_EQ(*find_instance(descriptor, first.self().id), first.self());
 
-  // Its death would be the lesser fault.
-  silent.insert(&first);
-  watch(standby, first);
-  EXPECT_TRUE(is_reachable());
+    cannot_publish = nullptr;
+    first.set_stuck(false);
+    settle();
+    EXPECT_EQ(written_by, &first);
+    EXPECT_EQ(second.may_publish(), config.shared);
+  }
 }
 
-// A known issue: the promise is expected to fail.
-TEST_F(MembershipTest, AHostWhoseLineStallsBrieflyCanServeARevokedClient) {
-  const DhPublic client{{1}};
-  ServiceConfig with_client = kShared;
-  with_client.clients = {client};
-  Membership& stalled = start(with_client);
-  Membership& other = start(with_client);
-  silent.insert(&stalled);
-  other.set_revoked(client, true, now);
-  settle();
-  ASSERT_EQ(other.unconfirmed(), std::vector{stalled.self().id});
-
-  // The stall is too short to count as an absence, and the backlog comes before the next knock.
-  silent.clear();
-  settle();
-  const auto serves_client = [&] {
-    return stalled.role() == Role::kServing && std::ranges::count(*stalled.readers(), client) > 0;
-  };
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(serves_client()), "serves_client");
-
-  watch(other, stalled);
-  EXPECT_FALSE(serves_client());
-}
-
-// A known issue: the promise is expected to fail.
-TEST_F(MembershipTest, ACloneThatStartsWhileTheOriginalIsCutOffCanServeBesideIt) {
+TEST_F(MembershipTest, ACloneThatStartsWhileTheOriginalIsCutOffStillFindsIt) {
   Membership& original = start(kPlain, 7);
   silent.insert(&original);
-  Membership& clone = start(kPlain, 7);
+  const Membership& clone = start(kPlain, 7);
   silent.clear();
-  // The clone has dropped the original, which has never heard of it, so neither knocks.
-  ASSERT_FALSE(step(original) || step(clone));
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(roles(), "SS"), "roles");
-
-  original.note_absence(true);
+  ASSERT_EQ(clone.dropped_runs(), std::vector{original.self()});
+  original.take(clone.knock_for(clone.dropped_runs().front()));
   settle();
   EXPECT_EQ(roles(), "-S");
+  EXPECT_EQ(order(), "2 1");
+  EXPECT_TRUE(clone.dropped_runs().empty());
 }
 
 TEST_F(MembershipTest, TheSeventeenthIsLeftOutAfterAnyThatAreSilent) {

@@ -78,6 +78,44 @@ class Schedule {
     kill(*hosts_[0]);
   }
 
+  // The most hosts that serve one key, 20 s after the original's line is back.
+  std::size_t clone_during_cut(Duration cut) {
+    start(*hosts_[1], Precedence::kNewcomer);
+    run_for(30s);
+    hosts_[0]->node.files = hosts_[1]->node.files;
+    hosts_[1]->node.machine.cut();
+    start(*hosts_[0], Precedence::kNewcomer);
+    run_for(cut);
+    hosts_[1]->node.machine.mend();
+    run_for(20s);
+    std::size_t most = 0;
+    for (std::size_t key = 0; key < kKeys; ++key) most = std::max(most, serving(key).size());
+    return most;
+  }
+
+  // The first host gets new points, and cannot publish them. What is wrong, if anything.
+  std::string stop_publishing() {
+    start(*hosts_[0], Precedence::kNewcomer);
+    run_for(20s);
+    start(*hosts_[1], Precedence::kStandby);
+    run_for(20s);
+    Host& first = inside<Host>(*hosts_[0]);
+    hosts_[0]->node.sabotage.spoils_descriptors = true;
+    hosts_[0]->process->defer([&first] {
+      for (const std::string& name : first.names()) first.require(name).renew_points();
+    });
+    run_for(30s);
+    const std::vector<Fetched> found = fetch_all();
+    for (std::size_t key = 0; key < kKeys; ++key) {
+      if (serving(key) != std::vector{hosts_[0]}) return fmt::format("key {} has moved", key);
+      const auto* contents = std::get_if<DescriptorContents>(&found[key].reading);
+      const Instance& self = first.require(name_of(key)).membership().self();
+      if (contents == nullptr || contents->instances.at(0).points != self.points)
+        return fmt::format("visitors are sent to old points of key {}", key);
+    }
+    return "";
+  }
+
   // What is wrong, if anything.
   std::string settle() {
     run_for(kSettling);
@@ -195,29 +233,35 @@ class Schedule {
     return found;
   }
 
-  // Whether visitors are sent to the host that serves.
-  std::string check_descriptors() {
+  std::vector<Fetched> fetch_all() {
     Member& member = cast_.add(*cast_.machines[0][0], 0, Role::kClient);
     launch<Client>(member, {.origin = {.network = cast_.network, .state = kState}});
     std::vector<std::unique_ptr<Fetch>> fetches;
-    std::vector<std::string> digests(kKeys);
+    std::vector<Fetched> found(kKeys);
     member.process->defer([&] {
       Client& client = inside<Client>(member);
       for (std::size_t key = 0; key < kKeys; ++key) {
         fetches.push_back(client.fetch(IdentityKey(keys_[key]).public_key()));
         fetches.back()->on_failed = [](const Failure& /*failure*/) {};
         fetches.back()->on_found = [&, key](const LookupResult& result) {
-          digests[key] = to_hex(result.found.digest.bytes);
+          found[key] = result.found;
         };
       }
     });
     run_for(5s);
     const Acting acting(member.node);
     fetches.clear();
+    return found;
+  }
+
+  // Whether visitors are sent to the host that serves.
+  std::string check_descriptors() {
+    const std::vector<Fetched> found = fetch_all();
+    const Acting acting(cast_.members.back().node);
     for (std::size_t key = 0; key < kKeys; ++key) {
       const Json status = inside<Host>(*serving(key).at(0)).require(name_of(key)).status();
       if (!status["reachable"] || status["acknowledgements"].empty() ||
-          status["acknowledgements"][0]["digest"] != digests[key]) {
+          status["acknowledgements"][0]["digest"] != to_hex(found[key].digest.bytes)) {
         return fmt::format("key {} is not found at its host: {}", key, status.dump());
       }
     }
@@ -251,6 +295,18 @@ TEST(SeveralHosts, AHostIsFoundAgainIfTheOneThatDisplacedItDiesAtOnce) {
     const std::string wrong = schedule.settle();
     EXPECT_EQ(wrong, "") << schedule.story;
   }
+}
+
+TEST(SeveralHosts, ACloneThatStartsWhileTheOriginalIsCutOffDoesNotGoOnServingBesideIt) {
+  for (const Duration cut : {6s, 9s, 15s}) {
+    Schedule schedule(setting("LH_FIRST_SEED", 1));
+    EXPECT_EQ(schedule.clone_during_cut(cut), 1U) << cut / 1s << " s\n" << schedule.story;
+  }
+}
+
+TEST(SeveralHosts, AStandbyPublishesForAHostThatCannot) {
+  Schedule schedule(setting("LH_FIRST_SEED", 1));
+  EXPECT_EQ(schedule.stop_publishing(), "") << schedule.story;
 }
 
 // So many relays that a host spreads its upkeep over five minutes.

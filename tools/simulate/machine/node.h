@@ -22,6 +22,8 @@ struct Sabotage {
   // A host takes no notice of a revocation, or shares its services unasked.
   bool skips_revocations = false;
   bool shares = false;
+  // No directory takes a descriptor that it has signed.
+  bool spoils_descriptors = false;
 };
 
 // What outlasts a process: its place, its address, its disk and its luck.

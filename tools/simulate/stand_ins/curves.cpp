@@ -63,6 +63,7 @@ KeyPair::KeyPair(const Secret& seed) : seed_(seed), public_(public_of(seed)) {
 
 Signature KeyPair::sign(std::string_view label, ByteSpan message) const {
   charge(cost::kSigning);
+  if (label == "descriptor" && sim::Acting::node().sabotage.spoils_descriptors) return {};
   return mark(public_, hash(label, {message}).bytes);
 }
 

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <map>
+
+#include "session/pipe.h"
+
+namespace lh {
+
+// Stands between a service's streams and their backends. No byte passes while it is shut.
+class StreamGate {
+ public:
+  // Longer than a session tries to resume.
+  static constexpr Duration kLongestWait = 60s;
+
+  // `is_open` is asked at each read and write.
+  StreamGate(Scheduler& scheduler, std::function<bool()> is_open)
+      : scheduler_(scheduler), is_open_(std::move(is_open)), limit_(scheduler) {}
+
+  // This must outlive the result.
+  std::unique_ptr<Pipe> guard(std::unique_ptr<Pipe> pipe);
+  // It may have opened.
+  void review();
+
+  // Streams have waited for kLongestWait.
+  Callback<> on_stuck;
+
+ private:
+  class Guarded;
+
+  Scheduler& scheduler_;
+  const std::function<bool()> is_open_;
+  // In the order of their making.
+  std::map<std::uint64_t, Guarded*> waiting_;
+  std::uint64_t made_ = 0;
+  Timer limit_;
+};
+
+}  // namespace lh
