@@ -107,10 +107,24 @@ A derived ring now has the top-ups as spare holders, so services are found thoug
 ## The long runs
 
 Schedules cost about 60 ms, spread evenly over the code, so a million is 17 core-hours. 18,000 [ran on the final rule](../docs/faults.md#simulated-schedules), and 32,000 just before the review's three changes, with no failure.
-They did not find what the review did: their disks fail for 10 s at most. Seeds 646 and 816, on an earlier release's ring, each fail an owed fetch beside two dead seats, and are not explained. My guess for the first
-is a founder that caught up with a recovery entry while its disk failed, and so forgot that it had.
+They did not find what the review did: their disks fail for 10 s at most.
 
-A review also noted that any relay which a seat copies can send it self-signed descriptors past its storage limit. Seats always could, and now former holders can too. That is open.
+Seeds 646 and 816, on an earlier release's ring, each failed an owed fetch beside two dead seats. My guess was a recovery entry, and neither had one. Nor did the kind of ring matter. A founder that had been emptied caught up,
+said that it was sure, and restarted before its disk had recorded that: 5 ms later in one, and with a failing disk in the other. It was then an emptied disk again, and one intact seat was missing.
+Newcomers already waited for that record. Now every seat does whose disk lacks the ring's incarnation.
+
+## Copying past the storage limit
+
+A review noted that any relay which a seat copies could send it self-signed descriptors without end.
+
+| Option | Result |
+|---|---|
+| Keep to the limit | A full seat could never be sure again |
+| Take a new key only from k peers | An acknowledged descriptor may be on one honest disk of a quorum, so this gives old fetches |
+| Stop at twice the limit | One liar fills that, and the seat can then copy nobody |
+| **That, and a quarter of the limit from each peer** | Built. A peer with more is one seat out, until others have brought the same descriptors |
+
+A liar can still fill a seat up to its limit with no toll, if the seat's catching up lasts long enough. The shares are not stored, so each restart grants them again, up to the doubled limit.
 
 ## Seed 2,173,188
 

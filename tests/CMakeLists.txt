@@ -41,6 +41,7 @@ target_compile_definitions(wire_test PRIVATE LH_GOLDEN="${CMAKE_CURRENT_SOURCE_D
 # Seats are marked by the real rules.
 target_link_libraries(directory_test PRIVATE authority)
 target_link_options(directory_test PRIVATE -Wl,--wrap=crypto_sign_verify_detached
+                    -Wl,--wrap=crypto_sign_detached -Wl,--wrap=crypto_sign_seed_keypair
                     -Wl,--wrap=crypto_scalarmult_ed25519_noclamp)
 # Admission is tested against the real introduction point.
 target_link_libraries(service_test PRIVATE relay)

@@ -91,7 +91,7 @@ void CatchUp::ask_page(Peer& peer, const BlindedKey& first, const std::optional<
 }
 
 void CatchUp::take_page(Peer& peer, wire::CatchUpReply reply, const Copy& copy) {
-  auto items = check(std::move(reply.descriptors));
+  auto items = check(peer.id, std::move(reply.descriptors));
   if (!items) return end_copy(peer, std::nullopt);
   const auto go_on = [this, &peer, copy,
                       next = reply.next](std::optional<wire::Declined> declined) {
@@ -103,7 +103,8 @@ void CatchUp::take_page(Peer& peer, wire::CatchUpReply reply, const Copy& copy) 
   context_.shelf.write(std::move(*items), Shelf::Source::kSeat, lifetime_.guard(go_on));
 }
 
-std::optional<std::vector<Shelf::Item>> CatchUp::check(std::vector<Bytes> descriptors) {
+std::optional<std::vector<Shelf::Item>> CatchUp::check(const NodeId& from, std::vector<Bytes> descriptors) {
+  std::uint64_t growth = 0;
   std::vector<Shelf::Item> items;
   for (Bytes& bytes : descriptors) {
     const auto descriptor = parse_descriptor(bytes);
@@ -117,8 +118,10 @@ std::optional<std::vector<Shelf::Item>> CatchUp::check(std::vector<Bytes> descri
     // Such as one that is left from a ring that was drawn again.
     if (!home || home->arc != seating_.arc) continue;
     if (!is_signed(*descriptor)) return std::nullopt;
+    growth += bytes.size() - std::min(bytes.size(), held.descriptor.size());
     items.push_back({seating_.arc, certificate.blinded, {precedence, std::move(bytes)}});
   }
+  if (!context_.shelf.may_copy(from, growth)) return std::nullopt;
   return items;
 }
 

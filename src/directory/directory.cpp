@@ -16,7 +16,7 @@ constexpr Duration kUsualCatchUp = 10s;
 
 Directory::Directory(Scheduler& scheduler, Random& random, RosterRings& rings, Store& store,
                      Courier& peers, const Options& options)
-    : shelf_(scheduler, store, options.storage_limit, options.incarnation),
+    : sits_on_(options.sits_on), shelf_(scheduler, store, options.storage_limit, options.incarnation),
       context_{scheduler,           random,         rings, peers, shelf_, options.id,
                options.incarnation, scheduler.now()},
       subscription_(rings.view().subscribe([this] { review(); })),
@@ -31,7 +31,8 @@ void Directory::review() {
   // also go when nothing is signed.
   shelf_.tidy(rings.view().oldest_unexpired(), rings.view().oldest_by_estimate());
 
-  const auto arcs = rings.arcs_of(context_.id);
+  auto arcs = rings.arcs_of(context_.id);
+  std::erase_if(arcs, std::not_fn(std::cref(sits_on_)));
   std::erase_if(seats_,
                 [&](const auto& seat) { return std::ranges::count(arcs, seat.first) == 0; });
   for (const wire::ArcName& arc : arcs) {

@@ -14,6 +14,8 @@ class Directory {
     NodeId id;
     Incarnation incarnation;
     std::uint64_t storage_limit = 0;
+    // Which of its seats it takes up. A simulation saves most of its time by keeping to one arc.
+    std::function<bool(const wire::ArcName&)> sits_on = [](const auto&) { return true; };
   };
 
   // `peers` carries CatchUpRequests straight to other seats.
@@ -52,6 +54,7 @@ class Directory {
   void put(const wire::PutDescriptor& offer, const Reply& reply);
   std::optional<Bytes> page(const NodeId& peer, const wire::CatchUpRequest& request);
 
+  const std::function<bool(const wire::ArcName&)> sits_on_;
   Shelf shelf_;
   const SeatContext context_;
   std::map<wire::ArcName, ArcSeat> seats_;

@@ -14,8 +14,9 @@ bool ArcSeat::sure() const {
   if (!sure_for_ || !context_.shelf.readable()) return false;
   const auto seating = context_.rings.seating(arc_);
   if (!seating || sure_for_ != tenure(seating)) return false;
-  if (sure_for_->joined == 0) return true;
-  // Until its disk says that it has caught up, a restart would make it need its predecessor again.
+  if (has_founders_disk_) return true;
+  // Until its disk says that it has caught up, a restart would make it a newcomer again, or an
+  // emptied founder.
   const Shelf::ArcRecord* saved = context_.shelf.saved_record(arc_, seating->seed);
   return saved != nullptr && saved->sure_at >= sure_for_->joined;
 }
@@ -36,6 +37,10 @@ void ArcSeat::review() {
   if (catch_up_ && catch_up_->seating() == *seating) return;
   const Task become_sure = [this, present, seating = *seating] {
     sure_for_ = present;
+    const auto founder = ring_of(context_, seating).founding_incarnation(context_.id, arc_.index);
+    has_founders_disk_ =
+        present->joined == 0 && (std::ranges::count(context_.shelf.incarnations(), founder) > 0 ||
+                                 context_.shelf.was_sure_before_upgrade(arc_));
     note_sure(context_, seating);
   };
   if (founded_ring()) return become_sure();

@@ -35,6 +35,7 @@ class ArcSeat {
   const wire::ArcName arc_;
   const Time since_;
   std::optional<Tenure> sure_for_;
+  bool has_founders_disk_ = false;
   std::unique_ptr<CatchUp> catch_up_;
 };
 

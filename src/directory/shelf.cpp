@@ -10,6 +10,8 @@ namespace {
 
 constexpr std::size_t kIncarnationsKept = 16;
 constexpr std::size_t kMostErasedAtOnce = 4096;
+// Catching up may double the limit. Two liars leave half of that for what honest seats hold.
+constexpr std::uint64_t kOverdraftShares = 4;
 
 // The descriptors come last, oldest period first. Release 0.3.0 used the keys {0, 1} to {0, 3}.
 constexpr ByteArray<1> kPastKey{0};
@@ -98,6 +100,15 @@ void Shelf::write(std::vector<Item> items, Source source, Written done) {
   }
   waiting_.push_back({std::move(items), source, std::move(done)});
   flush_soon();
+}
+
+bool Shelf::may_copy(const NodeId& peer, std::uint64_t bytes) {
+  if (used_ <= limit_ / 2) overdrafts_.clear();
+  if (bytes == 0 || used_ + bytes <= limit_) return true;
+  std::uint64_t& overdraft = overdrafts_[peer];
+  if (used_ / 2 >= limit_ || overdraft >= limit_ / kOverdraftShares) return false;
+  overdraft += bytes;
+  return true;
 }
 
 Shelf::ArcRecord Shelf::record(const wire::ArcName& arc, const Digest& seed) const {

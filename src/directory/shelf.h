@@ -56,6 +56,10 @@ class Shelf {
   // Only a service is refused for space, and only a seat can replace a descriptor by a twin.
   void write(std::vector<Item> items, Source source, Written done);
 
+  // Whether a seat may copy so many more bytes from that peer, which are then counted. A full seat
+  // must be able to catch up, but no one peer may fill its disk.
+  [[nodiscard]] bool may_copy(const NodeId& peer, std::uint64_t bytes);
+
   // A blank one if there is none.
   ArcRecord record(const wire::ArcName& arc, const Digest& seed) const;
   // It reaches the disk no later than the next write.
@@ -118,6 +122,8 @@ class Shelf {
   const std::uint64_t limit_;
   std::uint64_t used_ = 0;
   std::size_t count_ = 0;
+  // What each peer has brought past the limit, since it was last half empty.
+  std::map<NodeId, std::uint64_t> overdrafts_;
   Past past_;
   ArcRecords records_;
   ArcRecords saved_records_;

@@ -101,6 +101,31 @@ TEST(Directory, WhenFullDeclinesNewServicesButNotOldOnesOrCatchingUp) {
   EXPECT_EQ(scene.directory(seats[0])->shelf().count(), 3U);
 }
 
+TEST(Directory, OnePeerWithJunkNeitherFillsASeatsDiskNorKeepsItFromCatchingUp) {
+  constexpr std::uint64_t kLimit = 20 * kLargeDescriptor;
+  Scene scene({.storage_limit = kLimit, .only_service_arcs = true});
+  const auto seats = scene.seats();
+  // The same ring, where junk pays no toll.
+  Scene roomy({.only_service_arcs = true});
+  for (int i = 0; i < 60; ++i) roomy.store_large(roomy.neighbour(roomy.period()));
+  roomy.run(1s);
+  scene.crash(seats[0]);
+  scene.disk(seats[0]) = roomy.disk(seats[0]);
+  // With no quorum yet, the seat has time to copy it all.
+  scene.fate = [&](const World::Message& message) {
+    return World::Fate{.request_lost = message.to != seats[0]};
+  };
+  for (const auto seat : {seats[0], seats[1]}) scene.restart(seat, 0);
+  scene.run(20s);
+  const Shelf& shelf = scene.directory(seats[1])->shelf();
+  EXPECT_GT(shelf.used(), kLimit);
+  EXPECT_LT(shelf.used(), kLimit + kLimit / 4 + wire::kCatchUpPageSize + kLargeDescriptor);
+
+  scene.fate = [](const World::Message&) { return World::Fate{}; };
+  scene.run(10s);
+  EXPECT_TRUE(scene.sure(seats[1], scene.period()));
+}
+
 TEST(Directory, ChargesWorkForSpaceAsItFills) {
   Scene scene({.storage_limit = 7 * kSmallDescriptor});
   const Delegation first = scene.neighbour(scene.period());

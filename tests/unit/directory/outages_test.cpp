@@ -391,6 +391,18 @@ TEST(NarrowRing, CanStopAcknowledgingUntilADeadSeatReturns) {
   EXPECT_EQ(story.fetched(), 2U);
 }
 
+TEST_F(Outages, AnEmptiedFounderIsSureOnlyOnceARestartWouldNotUndoThat) {
+  const Disk before = disk(a);
+  // It has the descriptor, so catching up needs no write.
+  Disk emptied{.records = {*before.records.rbegin()}, .failing = true};
+  restart_with(a, emptied);
+  settle();
+  EXPECT_FALSE(sure(a, period()));
+  disk(a).failing = false;
+  settle();
+  EXPECT_TRUE(sure(a, period()));
+}
+
 class LargeRing : public testing::Test, public Story {
  protected:
   LargeRing() : Story(9) {}

@@ -8,6 +8,23 @@
 
 #include "base/bytes.h"
 
+namespace {
+
+thread_local std::set<std::string> valid;
+
+std::string signed_form(const std::uint8_t* signature, lh::ByteSpan message,
+                        const std::uint8_t* key) {
+  std::string all(lh::text_of(lh::ByteSpan(signature, 64)));
+  return all.append(lh::text_of(lh::ByteSpan(key, 32))).append(lh::text_of(message));
+}
+
+void remember(std::string form) {
+  if (valid.size() >= 1000) valid.clear();
+  valid.insert(std::move(form));
+}
+
+}  // namespace
+
 // NOLINTBEGIN(bugprone-reserved-identifier, readability-identifier-naming): the linker's names.
 extern "C" int __real_crypto_sign_verify_detached(const std::uint8_t* signature,
                                                   const std::uint8_t* message,
@@ -17,13 +34,37 @@ extern "C" int __wrap_crypto_sign_verify_detached(const std::uint8_t* signature,
                                                   const std::uint8_t* message,
                                                   unsigned long long size,
                                                   const std::uint8_t* key) {
-  thread_local std::set<std::string> valid;
-  std::string all(lh::text_of(lh::ByteSpan(signature, 64)));
-  all.append(lh::text_of(lh::ByteSpan(key, 32))).append(lh::text_of(lh::ByteSpan(message, size)));
-  if (valid.contains(all)) return 0;
+  std::string form = signed_form(signature, {message, size}, key);
+  if (valid.contains(form)) return 0;
   if (__real_crypto_sign_verify_detached(signature, message, size, key) != 0) return -1;
-  if (valid.size() >= 1000) valid.clear();
-  valid.insert(std::move(all));
+  remember(std::move(form));
+  return 0;
+}
+
+extern "C" int __real_crypto_sign_detached(std::uint8_t* signature, unsigned long long* written,
+                                           const std::uint8_t* message, unsigned long long size,
+                                           const std::uint8_t* pair);
+
+extern "C" int __wrap_crypto_sign_detached(std::uint8_t* signature, unsigned long long* written,
+                                           const std::uint8_t* message, unsigned long long size,
+                                           const std::uint8_t* pair) {
+  const int failed = __real_crypto_sign_detached(signature, written, message, size, pair);
+  if (failed == 0) remember(signed_form(signature, {message, size}, pair + 32));
+  return failed;
+}
+
+extern "C" int __real_crypto_sign_seed_keypair(std::uint8_t* key, std::uint8_t* pair,
+                                               const std::uint8_t* seed);
+
+// A pair is the seed, and then the public key.
+extern "C" int __wrap_crypto_sign_seed_keypair(std::uint8_t* key, std::uint8_t* pair,
+                                               const std::uint8_t* seed) {
+  thread_local std::map<std::string, lh::ByteArray<32>> keys;
+  if (keys.size() >= 1000) keys.clear();
+  const auto [known, is_new] = keys.try_emplace(std::string(lh::text_of(lh::ByteSpan(seed, 32))));
+  if (is_new) __real_crypto_sign_seed_keypair(known->second.data(), pair, seed);
+  std::ranges::copy(known->second, key);
+  std::ranges::copy(known->second, std::copy_n(seed, 32, pair));
   return 0;
 }
 

@@ -48,12 +48,13 @@ World::World(const Options& options)
   run(100ms);
 }
 
-void World::after(Duration delay, Task task) {
+std::list<Timer>::iterator World::plan(Duration delay, Task task) {
   const auto timer = timers_.emplace(timers_.end(), scheduler);
   timer->start(delay, [this, timer, task = std::move(task)] {
     timers_.erase(timer);
     task();
   });
+  return timer;
 }
 
 void World::start_view(Node node, std::size_t roster) {
@@ -71,9 +72,12 @@ void World::start_relay(Node process, std::size_t roster) {
   Machine& machine = nodes_[process];
   machine.store = std::make_unique<MemoryStore>(scheduler, machine.disk, random.between(1ms, 20ms));
   machine.peers = courier(process);
+  Directory::Options its{machine.id, machine.incarnation, options.storage_limit};
+  if (options.only_service_arcs)
+    {its.sits_on = [this, &view = *machine.view](const wire::ArcName& one) { return one.index == arc_on(*view->ring(one.ring.period)); };}
   machine.directory = std::make_unique<Directory>(
       scheduler, random, *machine.rings, *machine.store, *machine.peers,
-      Directory::Options{machine.id, machine.incarnation, options.storage_limit});
+its);
   beat(process);
 }
 
@@ -128,7 +132,13 @@ void World::store_large(const Delegation& other) {
 }
 
 wire::ArcName World::arc(Period period) const {
-  return {{period}, roster().ring(period)->arc_of(blinded(period))};
+  return {{period}, arc_on(*roster().ring(period))};
+}
+
+Arc World::arc_on(const Ring& ring) const {
+  const auto known = std::ranges::find(arcs_, ring.seed(), &std::pair<Digest, Arc>::first);
+  if (known != arcs_.end()) return known->second;
+  return arcs_.emplace_back(ring.seed(), ring.arc_of(blinded(ring.period()))).second;
 }
 
 std::vector<World::Node> World::seats(Period period) const {
@@ -141,7 +151,7 @@ std::vector<World::Node> World::seats(Period period) const {
 
 Seating World::seating(const Roster& roster, Period period) const {
   const Ring& ring = *roster.ring(period);
-  const Arc index = ring.arc_of(blinded(period));
+  const Arc index = arc_on(ring);
   return {{{period}, index},
           generation_of(roster, ring, index),
           ring.states(index),

@@ -49,14 +49,14 @@ class World {
     Duration into_period = 1h;
     std::chrono::seconds settling = 0s;
     std::uint64_t storage_limit = 1 << 24;
-    // Leaves unanswered the catching up of arcs that the service is not on, to save time.
+    // Relays take up no seat on an arc that the service is not on, to save time.
     bool only_service_arcs = false;
   };
 
   explicit World(const Options& options);
 
   void run(Duration span) { scheduler.advance(span); }
-  void after(Duration delay, Task task);
+  void after(Duration delay, Task task) { plan(delay, std::move(task)); }
 
   // The authorities. Each of these signs an entry, which reaches a node only when it is taught.
   const Roster& roster() const { return *rosters_.back(); }
@@ -229,6 +229,8 @@ class World {
   };
   using Acknowledged = std::map<Period, std::map<Revision, Digest>>;
 
+  std::list<Timer>::iterator plan(Duration delay, Task task);
+  Arc arc_on(const Ring& ring) const;
   void start_view(Node node, std::size_t roster);
   void start_relay(Node process, std::size_t roster);
 
@@ -251,6 +253,8 @@ class World {
   std::vector<RosterPtr> rosters_;
   SeatRepair repair_{scheduler};
   mutable std::map<Period, Delegation> delegations_;
+  // The service's, by the ring's seed.
+  mutable std::vector<std::pair<Digest, Arc>> arcs_;
   std::list<Timer> timers_;
   std::vector<Parcel> held_;
   std::vector<Machine> nodes_;

@@ -35,25 +35,23 @@ void World::release() {
 }
 
 void World::send(Parcel parcel) {
-  if (options.only_service_arcs && parcel.message.kind == Kind::kCatchUp) {
-    const wire::ArcName asked = wire::decode<wire::CatchUpRequest>(parcel.request).value().arc;
-    if (asked != arc(asked.ring.period)) return;
-  }
   const Fate its = fate(parcel.message);
   if (its.held) return held_.push_back(std::move(parcel));
 
   // Whichever comes first of the reply and the courier's time limit.
-  const auto done = std::make_shared<Courier::Answered>(std::exchange(parcel.done, nullptr));
-  const auto answer = [done](std::optional<Bytes> reply) {
-    if (const auto first = std::exchange(*done, nullptr)) first(std::move(reply));
-  };
-  after(its.request_lost || its.reply_lost ? its.there + its.back : 10s,
-        [answer] { answer(std::nullopt); });
+  const auto sending = std::make_shared<Parcel>(std::move(parcel));
+  const auto limit = plan(its.request_lost || its.reply_lost ? its.there + its.back : 10s,
+                           [sending] { std::exchange(sending->done, nullptr)(std::nullopt); });
   if (its.request_lost) return;
-  if (its.again_after) after(*its.again_after, [=, this] { deliver(parcel, [](const auto&) {}); });
+  if (its.again_after) after(*its.again_after, [=, this] { deliver(*sending, [](const auto&) {}); });
   after(its.there, [=, this] {
-    deliver(parcel, [=, this](const std::optional<Bytes>& reply) {
-      if (!its.reply_lost) after(its.back, [=] { answer(reply); });
+    deliver(*sending, [=, this](std::optional<Bytes> reply) {
+      if (its.reply_lost) return;
+      after(its.back, [this, sending, limit, reply = std::move(reply)]() mutable {
+        if (!sending->done) return;
+        timers_.erase(limit);
+        std::exchange(sending->done, nullptr)(std::move(reply));
+      });
     });
   });
 }
@@ -100,9 +98,10 @@ void World::deliver(const Parcel& parcel, const Courier::Answered& reply) {
   if (liars.contains(relay_of(message.to))) return reply(lie(parcel));
   if (message.kind == Kind::kCatchUp)
     return to->handle_peer(id(message.from), parcel.request, reply);
-  to->handle(parcel.request, [=, this](const Bytes& bytes) {
+  to->handle(parcel.request, [=, this](Bytes bytes) {
+    if (!tamper) return reply(std::move(bytes));
     auto answer = wire::decode<wire::DirectoryReply>(bytes).value();
-    if (tamper) tamper(message.to, answer);
+    tamper(message.to, answer);
     reply(wire::encode(answer));
   });
 }
