@@ -103,7 +103,8 @@ void CatchUp::take_page(Peer& peer, wire::CatchUpReply reply, const Copy& copy) 
   context_.shelf.write(std::move(*items), Shelf::Source::kSeat, lifetime_.guard(go_on));
 }
 
-std::optional<std::vector<Shelf::Item>> CatchUp::check(const NodeId& from, std::vector<Bytes> descriptors) {
+std::optional<std::vector<Shelf::Item>> CatchUp::check(const NodeId& from,
+                                                       std::vector<Bytes> descriptors) {
   std::uint64_t growth = 0;
   std::vector<Shelf::Item> items;
   for (Bytes& bytes : descriptors) {

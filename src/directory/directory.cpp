@@ -16,7 +16,8 @@ constexpr Duration kUsualCatchUp = 10s;
 
 Directory::Directory(Scheduler& scheduler, Random& random, RosterRings& rings, Store& store,
                      Courier& peers, const Options& options)
-    : sits_on_(options.sits_on), shelf_(scheduler, store, options.storage_limit, options.incarnation),
+    : sits_on_(options.sits_on),
+      shelf_(scheduler, store, options.storage_limit, options.incarnation),
       context_{scheduler,           random,         rings, peers, shelf_, options.id,
                options.incarnation, scheduler.now()},
       subscription_(rings.view().subscribe([this] { review(); })),

@@ -378,8 +378,7 @@ void Siblings::answer_waiters() {
   if (waiters_.empty()) return;
   const std::vector<InstanceId> missing = membership_.unconfirmed();
   // A host that has just started has yet to learn of the others.
-  const bool is_expected =
- membership_.wants_lookup() || !missing.empty();
+  const bool is_expected = membership_.wants_lookup() || !missing.empty();
   while (!waiters_.empty() && (!is_expected || waiters_.front().deadline <= now())) {
     origin_.loop().defer([done = std::move(waiters_.front().done), missing] { done(missing); });
     waiters_.erase(waiters_.begin());

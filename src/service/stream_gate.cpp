@@ -59,7 +59,8 @@ class StreamGate::Guarded final : public Pipe {
 
   void wait(Direction& direction, Task task) {
     direction.task = std::move(task);
-    if (gate_.waiting_.empty()) gate_.limit_.start(kLongestWait, [&gate = gate_] { gate.on_stuck(); });
+    if (gate_.waiting_.empty())
+      gate_.limit_.start(kLongestWait, [&gate = gate_] { gate.on_stuck(); });
     gate_.waiting_[number_] = this;
   }
 

@@ -73,11 +73,13 @@ void World::start_relay(Node process, std::size_t roster) {
   machine.store = std::make_unique<MemoryStore>(scheduler, machine.disk, random.between(1ms, 20ms));
   machine.peers = courier(process);
   Directory::Options its{machine.id, machine.incarnation, options.storage_limit};
-  if (options.only_service_arcs)
-    {its.sits_on = [this, &view = *machine.view](const wire::ArcName& one) { return one.index == arc_on(*view->ring(one.ring.period)); };}
-  machine.directory = std::make_unique<Directory>(
-      scheduler, random, *machine.rings, *machine.store, *machine.peers,
-its);
+  if (options.only_service_arcs) {
+    its.sits_on = [this, &view = *machine.view](const wire::ArcName& one) {
+      return one.index == arc_on(*view->ring(one.ring.period));
+    };
+  }
+  machine.directory = std::make_unique<Directory>(scheduler, random, *machine.rings, *machine.store,
+                                                  *machine.peers, its);
   beat(process);
 }
 
@@ -131,9 +133,7 @@ void World::store_large(const Delegation& other) {
   for (const Node seat : seats()) directory(seat)->handle(put, [](const auto&) {});
 }
 
-wire::ArcName World::arc(Period period) const {
-  return {{period}, arc_on(*roster().ring(period))};
-}
+wire::ArcName World::arc(Period period) const { return {{period}, arc_on(*roster().ring(period))}; }
 
 Arc World::arc_on(const Ring& ring) const {
   const auto known = std::ranges::find(arcs_, ring.seed(), &std::pair<Digest, Arc>::first);

@@ -41,9 +41,10 @@ void World::send(Parcel parcel) {
   // Whichever comes first of the reply and the courier's time limit.
   const auto sending = std::make_shared<Parcel>(std::move(parcel));
   const auto limit = plan(its.request_lost || its.reply_lost ? its.there + its.back : 10s,
-                           [sending] { std::exchange(sending->done, nullptr)(std::nullopt); });
+                          [sending] { std::exchange(sending->done, nullptr)(std::nullopt); });
   if (its.request_lost) return;
-  if (its.again_after) after(*its.again_after, [=, this] { deliver(*sending, [](const auto&) {}); });
+  if (its.again_after)
+    after(*its.again_after, [=, this] { deliver(*sending, [](const auto&) {}); });
   after(its.there, [=, this] {
     deliver(*sending, [=, this](std::optional<Bytes> reply) {
       if (its.reply_lost) return;
