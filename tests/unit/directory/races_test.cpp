@@ -234,8 +234,9 @@ TEST_F(Races, ASourceThatCatchesUpDoesNotVouchForItsEarlierPages) {
     ++pages;
     return Fate{.request_lost = pages > 2, .back = pages == 1 ? 6s : 10ms};
   };
-  let_copy(a, {c, d, f, g});
+  // Until then it copies no other seat, or it would need only one page of b.
   for (int i = 0; i < 1000 && pages == 0; ++i) run(10ms);
+  let_copy(a, {c, d, f, g});
   run(20ms);
   let_copy(b, {c, d, e, f, g});
   await_sure(b);
