@@ -1,4 +1,4 @@
-"""What the README and the changelog say of the program is so."""
+"""What the docs and the changelog say of the program is so."""
 
 import re
 from pathlib import Path
@@ -12,11 +12,11 @@ def test_the_program_has_the_changelogs_newest_version():
     assert run("--version").stdout.split() == ["lanternhouse", newest]
 
 
-def test_the_readmes_known_issues_are_the_tests_that_are_expected_to_fail():
-    section = (ROOT / "README.md").read_text().split("## Known issues")[1].split("\n## ")[0]
+def test_the_known_issues_are_the_tests_that_are_expected_to_fail():
+    page = (ROOT / "docs/known-issues.md").read_text()
     marked = {
         f"{file.name}::{name}"
         for file in Path(__file__).parent.glob("test_*.py")
         for name in re.findall(r"^@known_issue\n(?:(?!def ).*\n)*def (\w+)", file.read_text(), re.M)
     }
-    assert set(re.findall(r"`(test_\w+\.py::\w+)`", section)) == marked
+    assert set(re.findall(r"`(test_\w+\.py::\w+)`", page)) == marked
