@@ -6,6 +6,7 @@
 #include "authority/listing.h"
 #include "base/backoff.h"
 #include "feed/enrolment.h"
+#include "feed/follower.h"
 #include "roster/classes.h"
 #include "wire/codec.h"
 
@@ -27,6 +28,8 @@ constexpr Duration kDeadAfterSlowHangUp = 6s;
 constexpr Duration kDoubtOfAMinority = 20s;
 constexpr double kAThird = 1.0 / 3;
 constexpr Duration kLongestDoubt = 10min;
+// 20 s in a large network.
+constexpr int kDampingsInSpread = 6;
 constexpr std::size_t kMostProbes = 512;
 constexpr Duration kProbeEvery = 3min;
 
@@ -77,7 +80,7 @@ void Census::enrol(const wire::Description& description) {
   if (relay.description.addresses != description.addresses ||
       relay.description.incarnation != description.incarnation || relay.addresses.empty()) {
     relay.addresses.assign(std::min<std::size_t>(description.addresses.size(), 2), Address());
-    relay.heard = scheduler_.now();
+    relay.heard = relay.enrolled_at = scheduler_.now();
   }
   relay.description = description;
   hear(relay);
@@ -234,6 +237,16 @@ std::vector<wire::Wish> Census::wishes(std::span<const wire::Motion> motions) {
   return wishes;
 }
 
+// After a cut, all that shares a relay's line has its own repairs to make. If the network's traffic
+// came back at the same moment, that line would fill and stay full.
+bool Census::is_damped(const Watched& relay) const {
+  const RelayInfo* listed = view_->find(relay.description.id);
+  return listed != nullptr && !listed->up() &&
+         listed->incarnation == relay.description.incarnation &&
+         scheduler_.now() < std::max(relay.enrolled_at, relay.late_at) +
+                                idle_spread(*view_.current()) / kDampingsInSpread;
+}
+
 // With two addresses it wishes for both forms, so that the first address is listed even when too
 // few authorities can reach the second. The longer form sorts later, and wins.
 void Census::wish_listing(const Watched& relay, std::vector<wire::Wish>& wishes) const {
@@ -243,6 +256,7 @@ void Census::wish_listing(const Watched& relay, std::vector<wire::Wish>& wishes)
   const std::optional<bool> second = relay.addresses.back().reachable;
   if (second != false && listed_as(state, whole)) return;
   if (silent(whole.id, kMissedAfterBeat, 0s) || refusal_of(view_, whole)) return;
+  if (is_damped(relay)) return;
   if (second == true) wishes.emplace_back(whole);
   wire::Description shorter = whole;
   shorter.addresses.resize(1);

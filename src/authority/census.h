@@ -47,6 +47,7 @@ class Census {
   struct Watched {
     wire::Description description;
     std::vector<Address> addresses;
+    Time enrolled_at{};
     Time heard{};
     // When it was last heard after missing a beat.
     Time late_at = Time::min();
@@ -61,6 +62,7 @@ class Census {
   bool dead(const NodeId& id) const;
   void count_missing();
   void count_late();
+  bool is_damped(const Watched& relay) const;
   void wish_listing(const Watched& relay, std::vector<wire::Wish>& wishes) const;
   void wish_removals(const RelayInfo& relay, std::vector<wire::Wish>& wishes) const;
   void wish_rings(std::vector<wire::Wish>& wishes) const;

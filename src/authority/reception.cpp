@@ -59,7 +59,12 @@ bool CheckInDesk::receive(const NodeId& id, ByteSpan message) {
     visitor.head = beat.head;
     verdict = {census_.standing(id), view_.chain().rank()};
   }
-  visitor.talk->send(wire::encode(verdict));
+  const bool news = visitor.told != verdict.standing || visitor.height < verdict.height;
+  if (news || ++visitor.unanswered == kBeatsForVerdict) {
+    visitor.told = verdict.standing;
+    visitor.unanswered = 0;
+    visitor.talk->send(wire::encode(verdict));
+  }
   if (is_ahead(visitor)) on_ahead();
   return true;
 }

@@ -34,6 +34,9 @@ class CheckInDesk {
     Digest head;
     std::vector<Endpoint> addresses;
     std::string contact;
+    // Its last verdict, and the beats since.
+    std::optional<wire::Standing> told{};
+    int unanswered = 0;
   };
 
   void accept(std::unique_ptr<Channel> channel);

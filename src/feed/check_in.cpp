@@ -13,7 +13,7 @@ namespace {
 
 using wire::Standing;
 
-constexpr Duration kLongestSilence = 7s;
+constexpr Duration kLongestSilence = kBeatsForVerdict * kBeatEvery + 3s;
 constexpr std::size_t kLongestVerdict = wire::kMostExtensionBytes;
 
 std::string_view name_of(Standing standing) {
@@ -143,19 +143,19 @@ void CheckIn::connect(Contact& contact) {
 }
 
 void CheckIn::beat(Contact& contact) {
+  // On a shared grid, so that one wake-up serves every authority.
+  const Time next = scheduler_.now() + kBeatEvery - (scheduler_.now() - started_) % kBeatEvery;
+  contact.timer.start_at(next, [this, &contact] { this->beat(contact); });
+  // To hang up would get it marked down. A probe that fails takes the link with it.
   if (scheduler_.now() - contact.heard > kLongestSilence) {
-    // A probe that fails takes the link with it, so that the next try dials afresh.
-    links_.probe(peer_for(contact), [](bool) {});
-    return retry(contact);
+    contact.heard = scheduler_.now();
+    links_.probe(peer_for(contact), [](bool /*alive*/) {});
   }
   wire::Beat beat{view_.chain().rank(),
                   options_.seat_health ? options_.seat_health() : SeatHealth{},
                   view_.chain().head()};
   beat.seats.sure.resize(std::min(beat.seats.sure.size(), kMostSureArcs));
   contact.talk->send(wire::encode<wire::CheckInMessage>(beat));
-  // On a shared grid, so that one wake-up serves every authority.
-  const Time next = scheduler_.now() + kBeatEvery - (scheduler_.now() - started_) % kBeatEvery;
-  contact.timer.start_at(next, [this, &contact] { this->beat(contact); });
 }
 
 void CheckIn::receive(Contact& contact, ByteSpan message) {

@@ -7,7 +7,8 @@
 namespace lh {
 
 // A relay's standing conversation with every authority: who it is, that it lives, and which of
-// its seats have caught up. It costs one cell each way, for each authority, every 2 s.
+// its seats have caught up. It costs one cell for each authority every 2 s, and a third as many
+// back.
 class CheckIn {
  public:
   struct Options {

@@ -5,6 +5,8 @@
 namespace lh {
 
 inline constexpr Duration kBeatEvery = 2s;
+// An authority that has no news answers one beat in so many.
+inline constexpr int kBeatsForVerdict = 3;
 inline constexpr std::size_t kMostSureArcs = 1024;
 
 SoftwareVersion software_version();

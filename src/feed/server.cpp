@@ -20,6 +20,8 @@ constexpr auto kLostTogether = 10s;
 // Late enough for the rest of the marks, and spread out to spare the lines.
 constexpr Duration kEarliestTelling = 1s;
 constexpr Duration kLatestTelling = 6s;
+// For each follower, so that the rate does not grow with their number.
+constexpr Duration kTellingGap = 70ms;
 constexpr Duration kBetweenTellings = 1min;
 constexpr Duration kMostLagForTelling = 40ms;
 
@@ -155,6 +157,7 @@ void FeedServer::roster_changed() {
   const Time now = scheduler_.now();
   const bool tells = now >= next_telling_ && has_just_lost_many(*view_.current());
   if (tells) next_telling_ = now + kBetweenTellings;
+  const Duration latest = std::max(kLatestTelling, kTellingGap * std::ssize(readers_));
   for (auto reader = readers_.begin(); reader != readers_.end(); ++reader) {
     // Those whose rest is over would otherwise all be answered at one moment.
     const bool standing = reader->ask && reader->ask->rest && reader->time_due != Time::min();
@@ -162,9 +165,10 @@ void FeedServer::roster_changed() {
       reader->rest.start(random_.between(0s, Duration(*reader->ask->rest)),
                          [this, reader] { answer(reader); });
     }
-    if (tells && reader->rest.running() && reader->rest.deadline() > now + kLatestTelling) {
-      reader->rest.start(random_.between(kEarliestTelling, kLatestTelling),
-                         [this, reader, due = reader->rest.deadline()] { tell(reader, due); });
+    const Time told = tells ? now + random_.between(kEarliestTelling, latest) : Time::max();
+    if (reader->rest.running() && reader->rest.deadline() > told) {
+      reader->rest.start_at(told,
+                            [this, reader, due = reader->rest.deadline()] { tell(reader, due); });
     }
     answer(reader);
   }

@@ -14,6 +14,8 @@ constexpr Duration kLate = 100ms;
 constexpr Duration kLongestFlight = 1s;
 // A peer can make its round trip seem as long as it likes.
 constexpr Duration kLongestQuickest = 300ms;
+// Or a quiet relay would look so seldom that whatever was late had arrived by then.
+constexpr Duration kReapGap = 40ms;
 constexpr double kLeastRound = 6;
 constexpr double kCut = 0.7;
 constexpr double kQuickGrowth = 1.4;
@@ -32,7 +34,7 @@ bool Flight::admit(const std::shared_ptr<Member>& member, Kind kind) {
   if (held_.empty()) {
     if (kind == Kind::kGuest) return true;
     fade();
-    if (full()) reap();
+    if (full() || scheduler_.now() >= reaped_at_ + kReapGap) reap();
     if (!full()) {
       launch(member);
       return true;
@@ -77,6 +79,7 @@ bool Flight::has_landed(Entry& entry) {
 }
 
 void Flight::reap() {
+  reaped_at_ = scheduler_.now();
   std::erase_if(flying_, [this](Entry& entry) { return has_landed(entry); });
   if (round_.late + round_.timely >= std::max(window_ / 2, kLeastRound)) review();
 }

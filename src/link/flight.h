@@ -16,7 +16,7 @@ class Flight {
   static constexpr double kUsualWindow = 16;
   static constexpr double kLeastWindow = 3;
   // Short of what makes a neighbour close the link.
-  static constexpr Duration kLongestHold = 2s;
+  static constexpr Duration kLongestHold = 4s;
   // Enough for an origin to see lag, and too little for it to leave its guard.
   static constexpr Duration kLongestGuestHold = 200ms;
 
@@ -77,6 +77,7 @@ class Flight {
   Round round_;
   Time cut_at_ = Time::min();
   Time pressed_at_;
+  Time reaped_at_;
   Timer poll_;
 };
 

@@ -10,12 +10,6 @@ namespace {
 constexpr Duration kBatchTime = 50ms;
 // From here on a larger queue in the kernel saves no more system calls.
 constexpr std::size_t kLargeBatch = 256;
-// Finds peers that vanished while they owed nothing.
-constexpr auto kKeepAlive = 600s;
-// A quiet service's points send nothing, and it is offline until it learns that they have broken.
-// Unanswered probes end the link about as long after. By then the far side's retransmissions, which
-// may tell of a closed circuit, would wait a minute for their next try.
-constexpr auto kCloseKeepAlive = 25s;
 
 }  // namespace
 
@@ -26,9 +20,8 @@ FrameStream::FrameStream(std::unique_ptr<Socket> socket, CipherPair ciphers)
   socket_->tolerate_loss();
 }
 
-void FrameStream::watch_closely(bool closely) {
-  if (std::exchange(watched_closely_, closely) == closely) return;
-  socket_->keep_alive(closely ? kCloseKeepAlive : kKeepAlive);
+void FrameStream::keep_alive(std::chrono::seconds gap) {
+  if (std::exchange(keep_alive_, gap) != gap) socket_->keep_alive(gap);
 }
 
 bool FrameStream::read(MutableBytes buffer, const std::function<bool(MutableBytes)>& handle) {

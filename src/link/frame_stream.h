@@ -21,8 +21,9 @@ class FrameStream {
   FrameStream(std::unique_ptr<Socket> socket, CipherPair ciphers);
 
   Socket& socket() { return *socket_; }
-  // Whether the kernel is to find out soon if the peer has lost the connection.
-  void watch_closely(bool closely);
+  // Finds peers that vanished while they owed nothing.
+  static constexpr std::chrono::seconds kKeepAlive{600};
+  void keep_alive(std::chrono::seconds gap);
 
   // Reads once into `buffer`, and gives the cells and trailer of each whole frame to `handle`,
   // which returns whether to go on. False if the connection has ended or is corrupt, or `handle`
@@ -48,7 +49,7 @@ class FrameStream {
  private:
   std::unique_ptr<Socket> socket_;
   CipherPair ciphers_;
-  bool watched_closely_ = false;
+  std::chrono::seconds keep_alive_ = kKeepAlive;
   Bytes partial_;
   Bytes unsent_;
   Rate sent_{250ms};

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 
 #include "base/time.h"
 
@@ -15,8 +16,10 @@ class Lag {
  public:
   // Whether to ping another link now.
   [[nodiscard]] bool draws(Time now);
-  // A pong came that much later than that link's quickest.
-  void record(Duration excess, Time now);
+  // A ping has left, whose pong would come at `due` with no queue.
+  void expect(Time due);
+  // That pong has come.
+  void record(Time due, Time now);
   Duration at(Time now) const;
 
   // Bulk fills any queue, and TCP makes it give way, so then nothing else need be held back.
@@ -25,11 +28,13 @@ class Lag {
 
  private:
   struct Sample {
-    Duration excess{};
-    Time taken;
+    Time due = Time::min();
+    std::optional<Time> answered;
+    // So far, if its pong has not come. 0 once it is too old to say anything.
+    Duration excess(Time now) const;
   };
-  // The newest first.
-  std::array<Sample, 4> samples_{};
+  // In the order of asking, the newest first. In that of answering, quick links would hide a queue.
+  std::array<Sample, 8> samples_{};
   Time drawn_;
   std::size_t asks_to_skip_ = 0;
   // Cells in bulk less other cells. It fades with each draw.

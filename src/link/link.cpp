@@ -12,10 +12,14 @@ constexpr Duration kAcceptLimit = 10s;
 // For a pong. An origin has a standby guard for a quick way out, and too few links to measure lag.
 constexpr Duration kRelaysWait = 2500ms;
 constexpr Duration kOriginsWait = 10s;
+constexpr Duration kMarkedWait = 100ms;
 constexpr Duration kLongestSilence = 15s;
 // Before a ping for a late answer. Any sooner, and a brief queue sets off a ping on every link.
 // Half of it counts towards the wait for the pong.
 constexpr Duration kAnswerWait = 1s;
+// Between relays the roster tells of a death. With the wait for a pong, this outlasts the peer's
+// Flight::kLongestHold.
+constexpr Duration kRelaysAnswerWait = 3s;
 // How much longer than expected a link's first round trip must be to suggest a stall, and a later
 // one. Shorter delays are mostly queues, which another ping would only join.
 constexpr Duration kFirstSurprise = 200ms;
@@ -42,9 +46,11 @@ Link::~Link() {
 // In a congested network a dial needs longer than usual, and one that is given up and begun again
 // has cost a dozen packets for nothing. A node that hears nobody may be cut off instead, and then a
 // fresh dial finds its way back sooner.
-Duration Link::dial_limit() const {
+Duration Link::dial_limit(bool last_address) const {
   const bool connected = links_.loop_.now() < links_.last_heard_ + kLongestSilence;
-  return connected && links_.silent_.contains(*peer_) ? kLongestSilence : stretched(kDialLimit);
+  const bool likely_slow =
+      links_.silent_.contains(*peer_) || (last_address && links_.is_relay(*peer_));
+  return connected && likely_slow ? kLongestSilence : stretched(kDialLimit);
 }
 
 void Link::dial(std::vector<Endpoint> addresses) {
@@ -57,7 +63,7 @@ void Link::dial(std::vector<Endpoint> addresses) {
     close(cause);
   };
   asked_at_ = links_.loop_.now();
-  silence_.start(dial_limit(), [failed] { failed(Cause::kSilent); });
+  silence_.start(dial_limit(addresses.empty()), [failed] { failed(Cause::kSilent); });
   const auto done = [this, failed](std::optional<LinkHandshake::Result> result) {
     if (!result) return failed(Cause::kEnded);
     links_.versions_.dial_worked();
@@ -150,8 +156,13 @@ void Link::probe(std::function<void(bool)> done) {
 
 void Link::await_answer() {
   if (silence_.running()) return;
-  silence_.start(std::max(kAnswerWait, 3 * round_trip_) + stretched(lagging() ? 1s : 0s),
-                 [this] { ping(kAnswerWait / 2); });
+  const bool in_mesh = peer_ && links_.is_relay(*peer_);
+  silence_.start(std::max(in_mesh ? kRelaysAnswerWait : kAnswerWait, 3 * round_trip_) +
+                     stretched(lagging() ? 1s : 0s),
+                 [this] {
+                   stalled_ = is_held_up();
+                   ping(kAnswerWait / 2);
+                 });
 }
 
 void Link::time_round_trip() {
@@ -166,7 +177,8 @@ void Link::time_round_trip() {
 void Link::take_round_trip(Duration sample) {
   quickest_.lower_to(sample);
   quickest_.watch(sample, last_heard_);
-  if (std::exchange(sampling_, false)) links_.lag_.record(sample - quickest(), last_heard_);
+  if (const auto due = std::exchange(pong_due_, std::nullopt))
+    links_.lag_.record(*due, last_heard_);
   smooth_round_trip(sample);
 }
 
@@ -186,7 +198,7 @@ void Link::smooth_round_trip(Duration sample) {
 
 void Link::sample_lag() {
   if (timing_) return;
-  sampling_ = true;
+  links_.lag_.expect(pong_due_.emplace(links_.loop_.now() + quickest()));
   time_round_trip();
 }
 
@@ -198,22 +210,48 @@ Duration Link::stretched(Duration limit) const {
   return std::min(limit + 4 * links_.known_lag(), kLongestSilence);
 }
 
+// While TCP is repeating something, a ping would only queue behind that.
 void Link::ping(Duration waited) {
-  pinged_ = true;
-  time_round_trip();
-  silence_.start(
-      stretched((links_.identity_ ? kRelaysWait : kOriginsWait) - waited + 4 * round_trip_),
-      [this] {
-        const auto self = shared_from_this();
-        read();  // It may be this process that was stopped.
-        if (pinged_) close(Cause::kSilent);
-      });
+  if (!std::exchange(pinged_, true)) pinged_at_ = links_.loop_.now();
+  const bool sends = !is_held_up();
+  if (sends) time_round_trip();
+  const Duration wait = (links_.identity_ ? kRelaysWait : kOriginsWait) - waited + 4 * round_trip_;
+  await_pong(links_.is_presumed_dead(*this) ? wait_if_marked() : stretched(wait), sends);
+}
+
+// A cut and a full queue look the same from here, and to close a link for a queue would add a dial
+// and the rebuilding of its circuits to that queue. So the roster gets time to say which it is.
+void Link::await_pong(Duration wait, bool sent) {
+  silence_.start(wait, [this, sent] {
+    const auto self = shared_from_this();
+    read();  // It may be this process that was stopped.
+    if (!pinged_ || closed_) return;
+    stalled_ = is_held_up();
+    const bool ignored = sent && !stalled_;
+    const bool too_long = links_.loop_.now() >= pinged_at_ + kLongestSilence;
+    ignored || too_long || links_.is_presumed_dead(*this) ? close(Cause::kSilent) : ping();
+  });
+}
+
+bool Link::is_held_up() const {
+  return links_.is_relay_ && peer_ && overdue(kAnswerWait + round_trip_);
+}
+
+void Link::doubt() {
+  doubted_ = true;
+  if (pinged_ || is_held_up()) ping();
+}
+
+// The authorities have done the waiting, unless this link has been heard meanwhile.
+Duration Link::wait_if_marked() const {
+  const Duration quiet = links_.loop_.now() - last_heard_;
+  return stretched(std::max(kRelaysWait - quiet, kMarkedWait) + 2 * round_trip_);
 }
 
 void Link::heard() {
   links_.last_heard_ = last_heard_ = links_.loop_.now();
   silence_.stop();
-  pinged_ = doubted_ = false;
+  pinged_ = doubted_ = stalled_ = suspect_ = false;
   if (claimed_) {
     peer_ = std::exchange(claimed_, std::nullopt);
     take_round_trip(last_heard_ - asked_at_);

@@ -72,7 +72,7 @@ class Link final : public Flight::Member, public std::enable_shared_from_this<Li
   };
   using Sent = std::vector<std::pair<std::uint32_t, std::size_t>>;
 
-  Duration dial_limit() const;
+  Duration dial_limit(bool last_address) const;
   void start(LinkHandshake::Result result);
   void await_answer();
   void time_round_trip();
@@ -82,6 +82,10 @@ class Link final : public Flight::Member, public std::enable_shared_from_this<Li
   bool lagging() const;
   Duration stretched(Duration limit) const;
   void ping(Duration waited = 0s);
+  void await_pong(Duration wait, bool sent);
+  bool is_held_up() const;
+  void doubt();
+  Duration wait_if_marked() const;
   void heard();
 
   void await_cells();
@@ -130,8 +134,11 @@ class Link final : public Flight::Member, public std::enable_shared_from_this<Li
   bool pinged_ = false;
   // Nothing has come since the roster marked its peer down.
   bool doubted_ = false;
+  // TCP has long been unable to deliver. It keeps its circuits, and gets no new ones.
+  bool stalled_ = false;
+  // It waits for its turn in the ProbeBudget.
+  bool suspect_ = false;
   bool timing_ = false;
-  bool sampling_ = false;
   Tracer::Label notices_label_{};
   // For Links: whether it is in line to write, whether to a relay, its key in their table, and whom
   // it counts against.
@@ -152,6 +159,9 @@ class Link final : public Flight::Member, public std::enable_shared_from_this<Li
   Timer silence_;
   Time last_heard_;
   Time asked_at_;
+  Time pinged_at_;
+  // Of a ping that samples the lag.
+  std::optional<Time> pong_due_;
   // The number of the ping that was last timed.
   std::uint32_t ping_ = wire::kFirstPing;
   Duration round_trip_{};

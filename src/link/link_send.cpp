@@ -33,6 +33,8 @@ void Link::enqueue(Channel& channel) {
   channel.queue_.back().label = {};
   if (links_.loop_.tracer() != nullptr) label_cell(channel);
   if (channel.lane_ == nullptr) join_lane(channel);
+  // This ping rides with the cell, and so needs no budget.
+  if (doubted_ && !pinged_) ping();
 }
 
 void Link::release(Channel& channel, std::size_t cells, std::size_t backlog) {

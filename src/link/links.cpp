@@ -8,6 +8,9 @@ namespace {
 
 // For this long, circuits towards a peer that fell silent fail at once, while it is dialled again.
 constexpr Duration kSilenceRemembered = 60s;
+constexpr Duration kMostLagForDials = 800ms;
+constexpr Duration kNearby = 2ms;
+constexpr int kDrawsForLag = 4;
 constexpr Duration kUnusedLife = 3min;
 constexpr Duration kWatchGap = 10s;
 constexpr Duration kLongestUnacknowledged = 35s;
@@ -18,6 +21,14 @@ constexpr std::size_t kMostFromOneSite = 16;
 
 // Some descriptors are left for the store, the control socket and files.
 std::size_t most_links(std::size_t files) { return files - std::min<std::size_t>(32, files / 2); }
+
+// A quiet service's points send nothing, and it is offline until it learns that they have broken.
+// Among few links, one may carry them all. Among many, keep-alives would be a tenth of the packets.
+std::chrono::seconds keep_alive_among(std::size_t used_links) {
+  constexpr std::size_t kFewLinks = 32;
+  const auto times = static_cast<int>(std::bit_ceil(std::max(used_links, kFewLinks)) / kFewLinks);
+  return std::min(25s * times * times, FrameStream::kKeepAlive);
+}
 
 }  // namespace
 
@@ -46,29 +57,54 @@ void Links::set_dormant(bool dormant) {
 void Links::serve(Topic topic, Acceptor accept) { acceptors_[topic] = std::move(accept); }
 
 std::unique_ptr<Channel> Links::open(const Peer& peer, Topic topic) {
-  Link* link = link_to(peer);
-  const auto silent = silent_.find(peer.id);
-  const bool fell_silent =
-      silent != silent_.end() && loop_.now() < silent->second + kSilenceRemembered;
-  if (link != nullptr && link->can_open() &&
-      (topic != Topic::kCircuit || !(fell_silent || is_presumed_dead(*link)))) {
-    return link->open(topic);
+  const bool circuit = topic == Topic::kCircuit;
+  const bool may_link = !dial_is_rationed(peer.id, topic) || probes_.try_spend();
+  if (Link* link = may_link ? link_to(peer) : nullptr) {
+    if (link->can_open() && (!circuit || takes_circuits(*link))) return link->open(topic);
+    if (link->doubted_) suspect(*link);
   }
-  if (link != nullptr && link->doubted_ && !link->pinged_) link->probe([](bool /*alive*/) {});
   auto channel = std::make_unique<Channel>(nullptr, 0, topic);
   channel->fail_soon(loop_);
   return channel;
 }
 
 bool Links::is_presumed_dead(const Link& link) const {
-  return (!link.established() || link.doubted_) && is_down_ && is_down_(*link.peer());
+  return (!link.established() || link.doubted_) && is_down(*link.peer());
+}
+
+// A dial is nine packets that no window holds back.
+bool Links::dial_is_rationed(const NodeId& id, Topic topic) const {
+  if (by_peer_.contains(id)) return false;
+  if (topic == Topic::kCircuit && is_down(id)) return true;
+  return known_lag() > kMostLagForDials && is_relay(id);
+}
+
+bool Links::takes_circuits(const Link& link) const {
+  const auto silent = silent_.find(*link.peer());
+  const bool fell_silent =
+      silent != silent_.end() && loop_.now() < silent->second + kSilenceRemembered;
+  return !fell_silent && !link.stalled_ && !is_presumed_dead(link);
 }
 
 void Links::doubt(const NodeId& id) {
   Link* link = established_link(id);
-  if (link == nullptr) return;
-  link->doubted_ = true;
-  if (!link->unused()) link->probe([](bool /*alive*/) {});
+  if (link == nullptr) return give_up_dial(id);
+  link->doubt();
+  if (!link->unused()) suspect(*link);
+}
+
+void Links::suspect(const NodeId& id) {
+  if (Link* link = established_link(id)) suspect(*link);
+}
+
+void Links::suspect(Link& link) {
+  if (std::exchange(link.suspect_, true)) return;
+  probes_.enqueue([weak = link.weak_from_this()] {
+    const auto due = weak.lock();
+    if (!due || !std::exchange(due->suspect_, false) || due->pinged_ || due->closed_) return false;
+    due->ping();
+    return true;
+  });
 }
 
 // Later, since the caller may be inside one of that link's callbacks.
@@ -87,6 +123,13 @@ void Links::give_up_dial(const NodeId& id) {
 void Links::probe(const Peer& peer, std::function<void(bool)> done) {
   if (Link* link = link_to(peer)) return link->probe(std::move(done));
   loop_.defer(lifetime_.guard([done = std::move(done)] { done(false); }));
+}
+
+void Links::probe_in_turn(const Peer& peer, std::function<void(bool)> done) {
+  probes_.enqueue([this, peer, done = std::move(done)] {
+    probe(peer, done);
+    return true;
+  });
 }
 
 void Links::probe_address(const NodeId& id, const Endpoint& address,
@@ -124,10 +167,19 @@ std::optional<Duration> Links::quiet_for(const NodeId& id) const {
   return link != nullptr ? std::optional(loop_.now() - link->last_heard()) : std::nullopt;
 }
 
+// The way to a peer in the same building does not pass this node's line.
+std::shared_ptr<Link> Links::draw_for_lag() {
+  std::shared_ptr<Link> drawn;
+  for (int tries = 0; tries < kDrawsForLag && (!drawn || drawn->quickest() < kNearby); ++tries) {
+    auto link = dialled_[random_.below(dialled_.size())].lock();
+    if (link && !is_presumed_dead(*link)) drawn = std::move(link);
+  }
+  return drawn;
+}
+
 Duration Links::lag() {
-  // A ping would only join the line.
-  if (!dialled_.empty() && flight_.wait() == 0s && lag_.draws(loop_.now())) {
-    if (const auto link = dialled_[random_.below(dialled_.size())].lock()) link->sample_lag();
+  if (!dialled_.empty() && lag_.draws(loop_.now())) {
+    if (const auto link = draw_for_lag()) link->sample_lag();
   }
   return lag_.mostly_bulk() ? 0s : known_lag();
 }
@@ -196,7 +248,10 @@ void Links::remember(Link& link) {
   silent_.erase(*link.peer());
   named_.emplace(*link.peer(), &link);
   // Our own dial may be stuck in the outage that this link shows to be over.
-  if (established_link(*link.peer()) == nullptr) by_peer_[*link.peer()] = &link;
+  Link* old = established_link(*link.peer());
+  if (old == nullptr) by_peer_[*link.peer()] = &link;
+  // Unless both dialled at once, the peer has given the old one up.
+  if (old != nullptr && loop_.now() > old->last_heard() + kWatchGap) suspect(*old);
 }
 
 void Links::forget(Link& link, Link::Cause cause) {
@@ -207,6 +262,8 @@ void Links::forget(Link& link, Link::Cause cause) {
   }
   links_.erase(link.number_);
   if (!link.peer()) return;
+  if (cause == Link::Cause::kSilent && link.established() && !link.unused())
+    on_broken(*link.peer());
   std::vector<Link*> twins;
   for (auto [named, last] = named_.equal_range(*link.peer()); named != last;) {
     if (named->second != &link) twins.push_back(named->second);
@@ -253,12 +310,14 @@ void Links::tidy() {
 
 // Origins watch their own links. Doing this by the clock saves two system calls for each circuit.
 void Links::watch_used_links() {
+  const auto is_used = [](const auto& entry) { return !entry.second->unused(); };
+  const auto gap = keep_alive_among(std::ranges::count_if(named_, is_used));
   for (const auto& [key, link] : links_) {
     if (!link->established()) continue;
     const bool used = link->peer() && !link->unused();
-    link->stream_->watch_closely(used);
+    link->stream_->keep_alive(used ? gap : FrameStream::kKeepAlive);
     // The kernel sends no keep-alive while it repeats data, which it does for a quarter of an hour.
-    if (used && link->overdue(kLongestUnacknowledged)) link->probe([](bool /*alive*/) {});
+    if (used && link->overdue(kLongestUnacknowledged) && !link->pinged_) link->ping();
   }
   watch_.start(kWatchGap, [this] { watch_used_links(); });
 }

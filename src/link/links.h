@@ -8,6 +8,7 @@
 #include "base/random.h"
 #include "link/lag.h"
 #include "link/link.h"
+#include "link/probe_budget.h"
 #include "link/route.h"
 #include "link/version_watch.h"
 #include "wire/cell.h"
@@ -59,12 +60,13 @@ class Links {
     is_relay_ = std::move(is_relay);
   }
   // A circuit towards a peer that the roster marks down fails at once, unless its link answers. It
-  // is still dialled, since the mark may be wrong.
+  // is still dialled, within the ProbeBudget, since the mark may be wrong.
   void heed_marks(std::function<bool(const NodeId&)> is_down) { is_down_ = std::move(is_down); }
-  // The roster has just marked it down. A link that is in use is pinged now, and any other only
-  // when a circuit asks for it: pings to all the dead, and TCP's repeats of them, would fill the
-  // line.
+  // The roster has just marked it down. Its link is pinged with the next cell that it carries. One
+  // that has idle circuits becomes a suspect.
   void doubt(const NodeId& id);
+  // Pings that peer within the ProbeBudget, if there is a link to it that stays silent until then.
+  void suspect(const NodeId& id);
   // Takes the channels that peers open for `topic`. Others are closed.
   void serve(Topic topic, std::function<void(std::unique_ptr<Channel>)> accept);
 
@@ -81,9 +83,13 @@ class Links {
   bool dials_directly() const { return options_.route == nullptr || options_.route->is_direct(); }
 
   // Pings a peer, dialling if need be. A peer that stays silent loses its link: after about 3 s if
-  // this node has an identity, and else 10.
+  // this node has an identity, and else 10. A relay waits 15 s for TCP to deliver the ping.
   void probe(const Peer& peer, std::function<void(bool alive)> done);
-  // The same on a new connection to the given address, which shows that others can dial it.
+  // The same within the ProbeBudget.
+  void probe_in_turn(const Peer& peer, std::function<void(bool alive)> done);
+  // A link that had channels has ended in silence, so its peer may think that they are whole.
+  Callback<const NodeId&> on_broken;
+  // A probe on a new connection to the given address, which shows that others can dial it.
   void probe_address(const NodeId& id, const Endpoint& address, std::function<void(bool)> done);
 
   // The smoothed and the least round trip to a peer, if there is an open link to it.
@@ -126,7 +132,14 @@ class Links {
   std::vector<Endpoint> allowed_addresses(const Peer& peer) const;
   Link* link_to(const Peer& peer);
   Link* established_link(const NodeId& id) const;
+  // Both are false at a node that is no relay itself.
+  bool is_relay(const NodeId& id) const { return is_relay_ && is_relay_(id); }
+  bool is_down(const NodeId& id) const { return is_down_ && is_down_(id); }
   bool is_presumed_dead(const Link& link) const;
+  void suspect(Link& link);
+  bool dial_is_rationed(const NodeId& id, Topic topic) const;
+  bool takes_circuits(const Link& link) const;
+  std::shared_ptr<Link> draw_for_lag();
   void admit(std::unique_ptr<Socket> socket);
   void remember(Link& link);
   void forget(Link& link, Link::Cause cause);
@@ -198,6 +211,7 @@ class Links {
   std::function<bool(const NodeId&)> is_relay_;
   std::function<bool(const NodeId&)> is_down_;
   Flight flight_{loop_};
+  ProbeBudget probes_{loop_, [this] { return known_lag(); }};
 
   std::deque<std::shared_ptr<Link>> line_;
   bool flush_due_ = false;

@@ -57,15 +57,19 @@ constexpr Duration kPriceHalves = 5s;
 AdmissionControl::AdmissionControl(Scheduler& scheduler, Task poll)
     : scheduler_(scheduler), poll_(std::move(poll)) {}
 
+// An alarm buys one poll, so a few full relays do not set every guard polling.
 void AdmissionControl::alarm() {
   alert_until_ = scheduler_.now() + kAlertFor;
-  if (tick_.running()) return;
+  if (tick_.running()) {
+    if (!rationing_ && alarms_.try_spend(scheduler_.now())) poll_();
+    return;
+  }
   samples_.clear();
   evidence_ = 0;
   words_.clear();
   stale_ = newest_;
   quick_until_ = scheduler_.now() + kQuickFor / 2;
-  for (int i = 0; i < kFollowUps; ++i) poll_();
+  poll_();
   await_poll();
 }
 
@@ -80,7 +84,7 @@ void AdmissionControl::await_poll() {
   tick_.start(random_.between(gap / 2, gap * 3 / 2), [this] {
     if (!rationing_ && scheduler_.now() >= alert_until_) return;
     await_poll();
-    poll_();
+    if (rationing_ || evidence_ >= kEnoughEvidence / 2) poll_();
   });
 }
 

@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 
+#include "base/allowance.h"
 #include "base/random.h"
 #include "relay/pressure_poll.h"
 #include "wire/pass.h"
@@ -60,6 +61,7 @@ class AdmissionControl {
   Time ended_at_{};
   Time free_until_{};
   wire::PassSalt salt_ = 0;
+  Allowance<> alarms_{1s, 6};
   Timer tick_{scheduler_};
 };
 

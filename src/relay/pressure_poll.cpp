@@ -5,7 +5,10 @@
 namespace lh {
 namespace {
 
-constexpr std::size_t kMostUnanswered = 32;
+// So the slower the answers, the fewer the questions.
+constexpr std::size_t kMostUnanswered = 8;
+constexpr Duration kLongestWait = 20s;
+constexpr Duration kDialAndAnswer = 400ms;
 constexpr std::size_t kLongestMessage = 512;
 // An answer that has not come is reported after this, and after each doubling.
 constexpr Duration kFirstLateness = 125ms;
@@ -23,13 +26,13 @@ PressurePoll::Question::Question(Scheduler& scheduler, std::unique_ptr<Channel> 
       deadline(scheduler) {}
 
 void PressurePoll::ask(const Peer& relay) {
-  if (asked_.size() == kMostUnanswered) asked_.pop_front();
+  const Time asked_at = scheduler_.now();
+  while (!asked_.empty() && asked_at >= asked_.front().due + kLongestWait) asked_.pop_front();
+  if (asked_.size() >= kMostUnanswered) return;
   Question& question =
       asked_.emplace_back(scheduler_, links_.open(relay, Topic::kPressure), ++questions_);
-  if (const auto quickest = links_.quickest(relay.id)) {
-    question.due = scheduler_.now() + *quickest;
-    watch(question, kFirstLateness);
-  }
+  question.due = asked_at + links_.quickest(relay.id).value_or(kDialAndAnswer);
+  watch(question, kFirstLateness);
   question.deadline.start(kLongestHoldUp, [this, &question] { report(question); });
   question.talk->on_closed = [this, &question] {
     question.talk.reset();
@@ -38,7 +41,7 @@ void PressurePoll::ask(const Peer& relay) {
   question.talk->on_message = [this, &question](ByteSpan message) {
     const Time now = scheduler_.now();
     question.sample.queue = wire::decode<wire::Pressure>(message).value_or(wire::Pressure{}).queue;
-    question.sample.late = now - std::min(now, question.due.value_or(now));
+    question.sample.late = now - std::min(now, question.due);
     question.sample.answered = true;
     question.talk.reset();
     report(question);
@@ -47,7 +50,7 @@ void PressurePoll::ask(const Peer& relay) {
 }
 
 void PressurePoll::watch(Question& question, Duration late) {
-  question.timer.start_at(*question.due + late, [this, &question, late] {
+  question.timer.start_at(question.due + late, [this, &question, late] {
     if (late < kLastLateness) watch(question, 2 * late);
     question.sample.late = late;
     report(question);

@@ -45,8 +45,7 @@ class PressurePoll {
     // Enough is known to report it.
     bool known = false;
     bool reported = false;
-    // Nothing if the link had to be dialled.
-    std::optional<Time> due;
+    Time due;
     Timer timer;
     Timer deadline;
   };

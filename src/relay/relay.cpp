@@ -68,6 +68,7 @@ Relay::Relay(Loop& loop, const Options& options)
     const RelayInfo* relay = roster_->find(id);
     return relay != nullptr && !relay->up();
   });
+  links_.on_broken = std::bind_front(&Relay::reconnect, this);
   roster_.on_stepped_back = [this] { reincarnate(); };
   keys_.on_replaced = [this] { check_in_.set_handshake_key(keys_.current()); };
   if (options.quota > 0) {
@@ -116,12 +117,21 @@ void Relay::reincarnate() {
 void Relay::probe_down_or_restarted() {
   const RosterPtr before = std::exchange(seen_, roster_.current());
   for (const RelayInfo& relay : seen_->relays()) {
-    if (!links_.round_trip(relay.id)) continue;
+    if (relay.up() && !links_.round_trip(relay.id)) continue;
     const RelayInfo* was = before->find(relay.id);
     if (was == nullptr) continue;
     if (was->up() && !relay.up()) links_.doubt(relay.id);
-    if (was->incarnation != relay.incarnation) links_.probe(peer_of(relay), [](bool /*alive*/) {});
+    if (was->incarnation != relay.incarnation) links_.suspect(relay.id);
   }
+}
+
+// A new link makes the peer try its old one. It learns from the roster if either is marked down.
+void Relay::reconnect(const NodeId& id) {
+  const RelayInfo* relay = roster_->find(id);
+  if (relay == nullptr || !relay->up()) return;
+  links_.probe_in_turn(peer_of(*relay), [this, id](bool alive) {
+    if (!alive) reconnect(id);
+  });
 }
 
 Json Relay::status() const {

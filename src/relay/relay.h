@@ -52,6 +52,7 @@ class Relay {
   std::optional<Peer> draw(Purpose purpose);
   void reincarnate();
   void probe_down_or_restarted();
+  void reconnect(const NodeId& id);
   void open_within_quota(const std::vector<Endpoint>& ports);
 
   const NodeKey key_;

@@ -143,14 +143,20 @@ def test_a_flood_that_fills_the_relays_fails_no_owed_fetch(tmp_path):
     assert owed["broken"] == 0, owed
 
 
-@known_issue
 def test_a_network_short_of_packets_recovers_from_a_cut(tmp_path):
     report = simulate(tmp_path, (ROOT / "scenarios/collapse-small.toml").read_text(), 73)
     late = [each["groups"]["all"] for each in report["slices"] if each["at_s"] >= 90]
     started, served = (sum(each[count] for each in late) for count in ("started", "served"))
-    assert started > 300 and served > 0.9 * started
+    assert started > 300 and served >= 0.99 * started
+
+
+@known_issue
+def test_a_network_short_of_packets_serves_every_visit_during_a_cut(tmp_path):
+    report = simulate(tmp_path, (ROOT / "scenarios/collapse-small.toml").read_text())
+    seen = report["groups"]["all"]
+    assert seen["success"] > 0.6, seen
     with promised():
-        assert served >= 0.99 * started
+        assert seen["success"] >= 0.999, seen
 
 
 def test_a_network_short_of_packets_recovers_from_a_restart_of_its_relays(tmp_path):

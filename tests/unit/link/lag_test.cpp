@@ -7,29 +7,48 @@ namespace {
 
 constexpr Time kNow{1h};
 
+void answer(Lag& lag, Duration excess, Time now = kNow) {
+  lag.expect(now - excess);
+  lag.record(now - excess, now);
+}
+
 TEST(Lag, IsOnlyWhatEveryRecentLinkShows) {
   Lag lag;
   for (const Duration excess : {900ms, 300ms, 700ms}) {
-    lag.record(excess, kNow);
+    answer(lag, excess);
     EXPECT_EQ(lag.at(kNow), 0s);
   }
-  lag.record(500ms, kNow);
+  answer(lag, 500ms);
   EXPECT_EQ(lag.at(kNow), 300ms);
   EXPECT_EQ(lag.at(kNow + 11s), 0s);
-  lag.record(1ms, kNow);
+  answer(lag, 1ms);
   EXPECT_EQ(lag.at(kNow), 1ms);
 }
 
-TEST(Lag, PingsSeldomEvenIfTheLastPongWasLate) {
+TEST(Lag, PongsThatAreStillToComeRaiseItAndNeverLowerIt) {
+  Lag lag;
+  for (const Duration asked : {0ms, 100ms, 200ms, 300ms}) lag.expect(kNow + asked);
+  EXPECT_EQ(lag.at(kNow + 2s), 1700ms);
+  lag.expect(kNow + 2s);
+  EXPECT_EQ(lag.at(kNow + 2s), 1700ms);
+  lag.record(kNow + 2s, kNow + 2s);
+  EXPECT_EQ(lag.at(kNow + 3s), 0s);
+}
+
+TEST(Lag, ALatePongBringsThreeQuickPingsAndNoMore) {
   const auto pings_in_ten_seconds = [](Duration excess) {
     Lag lag;
-    lag.record(excess, kNow);
     int pings = 0;
-    for (Time now = kNow; now < kNow + 10s; now += 1ms) pings += lag.draws(now) ? 1 : 0;
+    for (Time now = kNow; now < kNow + 10s; now += 1ms) {
+      if (!lag.draws(now)) continue;
+      ++pings;
+      answer(lag, excess, now);
+      EXPECT_EQ(lag.at(now), pings < 4 ? 0s : excess);
+    }
     return pings;
   };
   EXPECT_EQ(pings_in_ten_seconds(1ms), 13);
-  EXPECT_EQ(pings_in_ten_seconds(200ms), 13);
+  EXPECT_EQ(pings_in_ten_seconds(200ms), 15);
 }
 
 TEST(Lag, ACalmRelayThatIsSeldomAskedPingsForEveryEighth) {

@@ -45,7 +45,7 @@ TEST_F(AdmissionControlTest, OnlyAnAlarmStartsThePollsAndCalmAnswersEndThem) {
   EXPECT_EQ(polls_, 0);
   control_.alarm();
   clock_.advance(1h);
-  EXPECT_TRUE(polls_ > 3 && polls_ < 25) << polls_;
+  EXPECT_EQ(polls_, 1);
   EXPECT_EQ(control_.terms().effort, 0);
 }
 

@@ -79,9 +79,16 @@ TEST(SlowGuard, VisitsCanTimeOutIfAGuardIsTooSlowToKeepItsLinks) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(timeouts, 0), "timeouts");
 }
 
-// A known issue. With this seed a ring is announced just as the line slows.
+// With this seed a ring is announced just as the line slows.
+TEST(SlowGuard, AHostServesOrIsBusyThoughItsGuardsCheckInsAreLate) {
+  expect_served_or_busy(visits_behind(60, Standbys::kOutOfReach, 2));
+}
+
+// A known issue, in two of these runs.
 TEST(SlowGuard, VisitsCanTimeOutIfAGuardIsMarkedDownAgainAndAgain) {
-  const int timeouts = count(visits_behind(60, Standbys::kOutOfReach, 2), "timeout");
+  int timeouts = 0;
+  for (std::uint64_t seed = 1; seed <= 24 && timeouts == 0; ++seed)
+    timeouts = count(visits_behind(60, Standbys::kOutOfReach, seed), "timeout");
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(timeouts, 0), "timeouts");
 }
 

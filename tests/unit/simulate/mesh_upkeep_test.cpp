@@ -1,0 +1,140 @@
+// What one relay sends when its neighbours are slow or gone, over the simulation's TCP.
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "link/conversation.h"
+#include "link/links.h"
+#include "machine/fabric.h"
+#include "machine/process.h"
+
+namespace lh::sim {
+namespace {
+
+struct MeshNode {
+  explicit MeshNode(Node& node) : process(node) {
+    process.defer([this] {
+      const NodeKey key(Secret::generate());
+      links.emplace(process, Links::Options{.identity = key});
+      peer = {key.public_key(), {links->listen(process.node().address(1000))}};
+      links->share_window([](const NodeId& /*id*/) { return true; });
+      links->heed_marks([this](const NodeId& id) { return marked.contains(id); });
+      links->serve(Topic::kCircuit, [this](std::unique_ptr<Channel> got) { hold(std::move(got)); });
+    });
+  }
+  ~MeshNode() {
+    const Acting acting(process.node());
+    talks.clear();
+    links.reset();
+  }
+
+  void hold(std::unique_ptr<Channel> channel) {
+    Conversation& talk = talks.emplace_back(std::move(channel), 100);
+    talk.on_message = [](ByteSpan /*message*/) {};
+    talk.on_closed = [this] { ++closed; };
+    talk.send({});
+  }
+  void open(const MeshNode& to) {
+    process.defer([this, &to] { hold(links->open(to.peer, Topic::kCircuit)); });
+  }
+  void mark(const MeshNode& other) {
+    process.defer([this, &other] {
+      marked.insert(other.peer.id);
+      links->doubt(other.peer.id);
+    });
+  }
+  Machine& machine() { return process.node().machine; }
+
+  Process process;
+  std::optional<Links> links;
+  Peer peer;
+  std::set<NodeId> marked;
+  std::deque<Conversation> talks;
+  int closed = 0;
+};
+
+// The hub has an idle circuit to each of twenty neighbours.
+class MeshUpkeep : public testing::Test {
+ protected:
+  MeshUpkeep() {
+    while (others_.size() < 20) others_.emplace_back(add_node());
+    run_for(1s);
+    for (const MeshNode& other : others_) hub_.open(other);
+    run_for(4s);
+  }
+  Node& add_node() { return fabric_.add_node(fabric_.add_machine({}), Role::kRelay); }
+  void run_for(Duration span) { fabric_.run_until(fabric_.now() + span); }
+  void cut_and_mark_all() {
+    for (MeshNode& other : others_) {
+      other.machine().cut();
+      hub_.mark(other);
+    }
+  }
+
+  Fabric fabric_{{}};
+  MeshNode hub_{add_node()};
+  std::deque<MeshNode> others_;
+};
+
+TEST_F(MeshUpkeep, ALinkThatIsOnlyHeldUpKeepsItsCircuitsAndIsNotPinged) {
+  others_[0].machine().cut();
+  const auto before = hub_.links->traffic();
+  hub_.open(others_[0]);
+  run_for(7s);
+  EXPECT_EQ(hub_.closed, 0);
+  EXPECT_EQ(hub_.links->traffic().sent - before.sent, FrameStream::frame_size(1));
+  hub_.open(others_[0]);
+  run_for(10ms);
+  EXPECT_EQ(hub_.closed, 1);
+
+  others_[0].machine().mend();
+  run_for(10s);
+  hub_.open(others_[0]);
+  run_for(1min);
+  EXPECT_EQ(hub_.closed, 1);
+  EXPECT_EQ(hub_.links->traffic().connections, before.connections);
+}
+
+TEST_F(MeshUpkeep, MarksEndIdleCircuitsOneLinkAtATimeAndOneInUseAtOnce) {
+  cut_and_mark_all();
+  run_for(5s);
+  EXPECT_EQ(hub_.closed, 3);
+  hub_.process.defer([this] { hub_.talks.back().send({}); });
+  run_for(500ms);
+  EXPECT_EQ(hub_.closed, 4);
+  run_for(40s);
+  EXPECT_EQ(hub_.closed, 20);
+}
+
+TEST_F(MeshUpkeep, AWrongMarkEndsNothing) {
+  for (const MeshNode& other : others_) hub_.mark(other);
+  run_for(1min);
+  EXPECT_EQ(hub_.closed, 0);
+}
+
+TEST_F(MeshUpkeep, CircuitsTowardsTheDeadFailAtOnceAndShareOneBudgetOfDials) {
+  cut_and_mark_all();
+  run_for(1min);
+  const auto before = hub_.links->traffic().connections;
+  for (const MeshNode& other : others_) hub_.open(other);
+  run_for(10ms);
+  EXPECT_EQ(hub_.closed, 40);
+  EXPECT_EQ(hub_.links->traffic().connections, before + 1);
+}
+
+TEST_F(MeshUpkeep, ANewLinkShowsTheQuietEndThatTheOldOneHasBroken) {
+  MeshNode& quiet = others_[0];
+  bool broken = false;
+  hub_.links->on_broken = [&](const NodeId& id) { broken = id == quiet.peer.id; };
+  quiet.machine().cut();
+  hub_.process.defer([&] { hub_.links->probe(quiet.peer, [](bool /*alive*/) {}); });
+  run_for(17s);
+  ASSERT_TRUE(broken);
+  quiet.machine().mend();
+  hub_.process.defer([&] { hub_.links->probe_in_turn(quiet.peer, [](bool /*alive*/) {}); });
+  run_for(1s);
+  EXPECT_EQ(quiet.closed, 1);
+}
+
+}  // namespace
+}  // namespace lh::sim
