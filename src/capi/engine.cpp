@@ -8,6 +8,8 @@
 namespace lh::capi {
 namespace {
 
+// For an application that dials, and then only waits for an event.
+constexpr Duration kAwaitRequest = 5ms;
 constexpr Duration kLongestDelivery = 5s;
 // For receipts and resets to leave. A peer that gets none tries to resume for 45 s.
 constexpr Duration kLastWords = 250ms;
@@ -58,8 +60,20 @@ Json Engine::status() {
           {"host", node_.host() != nullptr ? node_.host()->status() : Json()}};
 }
 
-void Engine::dial(const Destination& destination, const std::shared_ptr<Stream>& stream) try {
-  Call& call = *(dials_[stream.get()] = Dialling{stream, client().connect(destination)}).call;
+void Engine::dial(const Destination& destination, const std::shared_ptr<Stream>& stream) {
+  if (node_.is_asleep()) return stream->fail(Problem(Failure{Fault::kAsleep}));
+  Dialling& dialling = dials_.try_emplace(stream.get(), loop_, stream).first->second;
+  const Task follow = [this, destination, &dialling] {
+    if (dialling.stream->was_reset()) return end_dial(*dialling.stream);
+    if (!dialling.call) place_call(destination, dialling);
+  };
+  stream->on_change = follow;
+  dialling.start.start(kAwaitRequest, follow);
+}
+
+void Engine::place_call(const Destination& destination, Dialling& dialling) try {
+  const auto stream = dialling.stream;
+  Call& call = *(dialling.call = client().connect(destination));
   call.early_bytes = [stream] { return stream->early_bytes(Dialect::kMostHeld); };
   call.on_open = [this, stream, &call] {
     const auto ended = dials_.extract(stream.get());
@@ -69,12 +83,9 @@ void Engine::dial(const Destination& destination, const std::shared_ptr<Stream>&
     stream->fail(Problem(failure));
     end_dial(*stream);
   };
-  stream->on_change = [this, &dialling = *stream] {
-    if (dialling.was_reset()) end_dial(dialling);
-  };
-  stream->on_change();
 } catch (const std::exception&) {
-  stream->fail(Problem::current());
+  dialling.stream->fail(Problem::current());
+  end_dial(*dialling.stream);
 }
 
 void Engine::end_dial(const Stream& stream) {

@@ -23,7 +23,8 @@ class Engine {
   Keyring& keyring();
   Json status();
 
-  // A failure goes to the stream.
+  // It begins with the application's first use of the stream, so that a request which is written
+  // at once leaves with it. A failure goes to the stream.
   void dial(const Destination& destination, const std::shared_ptr<Stream>& stream);
   // Does the writing that `listen` would wait for.
   void prepare(const ServiceConfig& config, const DiskDone& done);
@@ -44,7 +45,10 @@ class Engine {
  private:
   using Trouble = std::function<std::optional<std::string>()>;
   struct Dialling {
+    Dialling(Scheduler& scheduler, std::shared_ptr<Stream> its)
+        : stream(std::move(its)), start(scheduler) {}
     std::shared_ptr<Stream> stream;
+    Timer start;
     std::unique_ptr<Call> call;
   };
   // A service lasts while its listener or any of its streams does. Each of those holds `use`.
@@ -63,6 +67,7 @@ class Engine {
   Host& host();
   std::unique_ptr<Pipe> take_visitor(const Served& served, const std::optional<DhPublic>& client);
   void remove_if_closed(const std::string& name);
+  void place_call(const Destination& destination, Dialling& dialling);
   void end_dial(const Stream& stream);
   void fail_dials(const Problem& problem);
   std::optional<std::string> watch(Timer& timer, const Trouble& trouble, Object& waiter,

@@ -113,12 +113,14 @@ class Stream::OwnPipe final : public Pipe {
 
 int Stream::await_open(const Deadline& deadline) {
   Lock lock(mutex_);
+  if (!open_) wake_loop(lock);
   if (!await(lock, deadline, [this] { return open_ || problem_; })) return again();
   return open_ ? LH_OK : report(*problem_);
 }
 
 std::ptrdiff_t Stream::read(MutableBytes into, const Deadline& deadline) {
   Lock lock(mutex_);
+  if (!open_) wake_loop(lock);
   const auto has_more = [this] { return !in_.empty() || got_end_ || problem_; };
   if (!await(lock, deadline, has_more)) return again();
   if (in_.empty()) return got_end_ ? 0 : report(*problem_);

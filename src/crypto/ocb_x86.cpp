@@ -8,11 +8,8 @@ namespace lh::aead {
 namespace {
 
 // Called no sooner than needed: a node that moves no bulk data has none of the library resident.
-bool start_gcrypt() {
-  gcry_control(GCRYCTL_NO_FIPS_MODE, 0);
-  gcry_check_version(nullptr);
-  return gcry_control(GCRYCTL_INITIALIZATION_FINISHED, 0) == 0;
-}
+// It sets no mode, since inside an application those are the application's. FIPS mode has no OCB.
+bool start_gcrypt() { return gcry_check_version(nullptr) != nullptr && !gcry_fips_mode_active(); }
 
 class OcbKey final : public Key {
  public:

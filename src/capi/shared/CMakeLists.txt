@@ -4,7 +4,10 @@ list(REMOVE_ITEM options -no-pie)
 set_directory_properties(PROPERTIES LINK_OPTIONS "${options}")
 
 add_library(shared_library SHARED left_out.cpp)
-target_link_libraries(shared_library PRIVATE $<LINK_LIBRARY:WHOLE_ARCHIVE,capi>)
+# Debian's static libgcrypt cannot go in a shared library, so the system's own comes ahead of it.
+find_library(SHARED_GCRYPT libgcrypt.so REQUIRED)
+target_link_libraries(shared_library PRIVATE -Wl,--no-as-needed ${SHARED_GCRYPT} -Wl,--as-needed
+                      $<LINK_LIBRARY:WHOLE_ARCHIVE,capi>)
 target_include_directories(shared_library INTERFACE $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src/capi>)
 set(exports ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 # It stays loaded after dlclose, since threads that have used it run some of its code as they end.

@@ -1,14 +1,9 @@
 // What the shared library does without. The linker finds these first, and so takes neither the
 // files that they stand in for nor the libraries behind those.
 #include "base/error.h"
-#include "crypto/aead.h"
 #include "runtime/system_loop.h"
 
 namespace lh {
-
-// libgcrypt's start is the application's to make, and Debian's static copy cannot go in a shared
-// library. OpenSSL's OCB serves.
-std::unique_ptr<aead::Key> aead::expand_ocb_x86(const Secret& /*key*/) { return nullptr; }
 
 // Only relays have a store. Its checks start a process, and take two signals.
 std::unique_ptr<Store> SystemLoop::open_store(const Path& /*file*/, std::size_t /*most_bytes*/) {
