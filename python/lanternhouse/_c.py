@@ -65,6 +65,7 @@ _ARGUMENTS: dict[str, list[Any]] = {
     "write": [_HANDLE, c_void_p, c_size_t, c_int],
     "shutdown": [_HANDLE],
     "flush": [_HANDLE, c_int],
+    "delivered": [_HANDLE, POINTER(ctypes.c_uint64)],
     "stream_key": [_HANDLE, _TEXT],
     "close": [_HANDLE],
     "reset": [_HANDLE],

@@ -7,6 +7,7 @@ from contextlib import contextmanager
 from typing import TypeVar
 
 from ._c import AGAIN, Event, c
+from .errors import ClosedError
 
 NODE = 0
 """Stands for the node's own handle."""
@@ -19,6 +20,8 @@ class Events:
         self.loop = loop
         # For all its streams' reads.
         self.scratch = ctypes.create_string_buffer(256 << 10)
+        # The streams whose end waits behind bytes that the library has not yet taken.
+        self.ending: set[int] = set()
         self._node = node
         self._descriptor = c.lh_node_descriptor(node)
         self._watchers: dict[int, list[Callable[[], None]]] = {}
@@ -55,6 +58,15 @@ class Events:
                 watcher()
 
     def _take(self) -> None:
+        try:
+            handles = self._changed()
+        except ClosedError:
+            self.stop()
+            handles = list(self._watchers)
+        for handle in handles:
+            self.tell(handle)
+
+    def _changed(self) -> list[int]:
         event = Event()
         handles: dict[int, None] = {}
         while len(handles) < _MOST_AT_ONCE and c.lh_node_event(self._node, 0, event) != AGAIN:
@@ -62,5 +74,4 @@ class Events:
             if handle in handles:
                 break
             handles[handle] = None
-        for handle in handles:
-            self.tell(handle)
+        return list(handles)

@@ -5,14 +5,17 @@ import ctypes
 import json
 import os
 from collections.abc import Sequence
+from contextlib import suppress
 from typing import Any
 
 from ._c import DialOptions, ListenOptions, NodeOptions, c
 from ._c import handle_from, port_number, string, text_from
 from ._events import NODE, Events
-from .errors import ClosedError
+from .errors import ClosedError, ResetError
 from .listener import Admit, Listener
 from .transport import Streams, streams_of
+
+_LONGEST_ENDING = 5
 
 
 class Node:
@@ -46,7 +49,7 @@ class Node:
         )
         self._handle = handle_from(c.lh_node_open, options)
         self._events = Events(loop, self._handle)
-        self._closing: asyncio.Future[None] | None = None
+        self._closing: asyncio.Future[bool] | None = None
 
     async def __aenter__(self) -> "Node":
         return self
@@ -54,13 +57,28 @@ class Node:
     async def __aexit__(self, *_: object) -> None:
         await self.close()
 
-    async def close(self) -> None:
-        """Streams whose `wait_closed` has returned get up to 5 s to be delivered."""
-        if not self._closing:
-            self._events.stop()
-            self._closing = self._events.loop.run_in_executor(None, c.lh_node_close, self._handle)
-            self._closing.add_done_callback(lambda _: self._events.tell())
-        await asyncio.shield(self._closing)
+    async def close(self) -> bool:
+        """Streams whose end you have given get a few seconds to be delivered; the rest are reset.
+
+        Returns False if that was too short.
+        """
+        self._closing = self._closing or asyncio.ensure_future(self._close())
+        return await asyncio.shield(self._closing)
+
+    async def _close(self) -> bool:
+        ending = self._events.ending
+        with suppress(TimeoutError):
+            async with asyncio.timeout(_LONGEST_ENDING):
+                for stream in list(ending):
+                    await self._events.until(stream, lambda: stream not in ending)
+        self._events.stop()
+        try:
+            await asyncio.to_thread(c.lh_node_close, self._handle)
+            return not ending
+        except ResetError:
+            return False
+        finally:
+            self._events.tell()
 
     async def ready(self) -> None:
         """Join the network as a visitor, and wait until a dial would begin at once."""
@@ -84,8 +102,8 @@ class Node:
         stream = handle_from(c.lh_dial, self._handle, string(address), port_number(port), options)
         try:
             await self._events.until(stream, lambda: not wait or c.lh_stream_ready(stream, 0) == 0)
-        except BaseException as error:
-            if not isinstance(error, ClosedError):
+        except BaseException:
+            with suppress(ClosedError):
                 c.lh_reset(stream)
             raise
         return streams_of(self._events, stream)

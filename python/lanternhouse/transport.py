@@ -22,7 +22,8 @@ class Transport(asyncio.Transport):
         super().__init__({"key": text_from(c.lh_stream_key, handle) or None})
         self._events, self._handle, self._protocol = events, handle, protocol
         self._unsent: deque[bytes] = deque()
-        self._unsent_size = 0
+        self._unsent_size = self._written = 0
+        self._error: Exception | None = None
         self._limits = (_HIGH_WATER // 4, _HIGH_WATER)
         self._reading_paused = self._writing_paused = False
         self._read_end = self._wrote_end = self._closing = self._lost = False
@@ -57,6 +58,7 @@ class Transport(asyncio.Transport):
         view = memoryview(data).cast("B")
         self._unsent.extend(bytes(view[at : at + _BLOCK]) for at in range(0, len(view), _BLOCK))
         self._unsent_size += len(view)
+        self._written += len(view)
         self._follow(receive=False)
 
     def can_write_eof(self) -> bool:
@@ -95,8 +97,17 @@ class Transport(asyncio.Transport):
         self._lose(None)
 
     async def flush(self) -> None:
-        handle = self._handle
-        await self._events.until(handle, lambda: not self._unsent and c.lh_flush(handle, 0) == 0)
+        written, delivered = self._written, ctypes.c_uint64()
+
+        def has_arrived() -> bool:
+            if self._error:
+                raise self._error
+            if not (self._wrote_end and self._unsent):
+                c.lh_flush(self._handle, 0)
+            c.lh_delivered(self._handle, delivered)
+            return delivered.value >= written
+
+        await self._events.until(self._handle, has_arrived)
 
     def _follow(self, receive: bool = True) -> None:
         try:
@@ -117,6 +128,8 @@ class Transport(asyncio.Transport):
             self._unsent[0] = block[size:]
             if size == len(block):
                 self._unsent.popleft()
+        is_ending = self._unsent and (self._closing or self._wrote_end)
+        (self._events.ending.add if is_ending else self._events.ending.discard)(self._handle)
         low, high = self._limits
         if self._writing_paused != (self._unsent_size > (low if self._writing_paused else high)):
             self._writing_paused = paused = not self._writing_paused
@@ -141,6 +154,8 @@ class Transport(asyncio.Transport):
         if self._lost:
             return
         self._lost = self._closing = True
+        self._error = error
+        self._events.ending.discard(self._handle)
         self._unsent.clear()
         self._unsent_size = 0
         self._watch.close()
@@ -158,7 +173,7 @@ def streams_of(events: Events, handle: int) -> Streams:
 
 
 async def flush(writer: asyncio.StreamWriter) -> None:
-    """Wait until all that was written has been read by the service, or has reached the visitor."""
+    """Wait until all that was written has arrived. A service must call `write_eof` first."""
     if not isinstance(writer.transport, Transport):
         raise MisuseError("that is not a Lanternhouse stream")
     await writer.transport.flush()

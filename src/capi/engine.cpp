@@ -74,7 +74,7 @@ void Engine::dial(const Destination& destination, const std::shared_ptr<Stream>&
 void Engine::place_call(const Destination& destination, Dialling& dialling) try {
   const auto stream = dialling.stream;
   Call& call = *(dialling.call = client().connect(destination));
-  call.early_bytes = [stream] { return stream->early_bytes(Dialect::kMostHeld); };
+  call.early_bytes = [stream] { return stream->unsent(Dialect::kMostHeld); };
   call.on_open = [this, stream, &call] {
     const auto ended = dials_.extract(stream.get());
     call.attach(stream->open_pipe(loop_, call.sent_early()));

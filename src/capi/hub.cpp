@@ -19,6 +19,7 @@ void Hub::set_loop(Scheduler* loop) {
   const std::lock_guard lock(mutex_);
   loop_ = loop;
   if (loop != nullptr) return;
+  dropped = undelivered.load();
   eventfd_write(bell_.get(), 1);
   changed_.notify_all();
 }

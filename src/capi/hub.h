@@ -53,6 +53,8 @@ class Hub {
 
   // Streams that have been closed, and whose peers have not yet confirmed their last bytes.
   std::atomic<std::size_t> undelivered = 0;
+  // How many of those were left when the loop stopped.
+  std::atomic<std::size_t> dropped = 0;
 
  private:
   void erase(std::map<Id, lh_event>::iterator event);

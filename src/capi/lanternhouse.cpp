@@ -126,6 +126,8 @@ int lh_node_close(lh_node* node) {
     const auto closing = find(node, handles::take);
     handles::abandon_all(*closing->hub());
     closing->abandon();
+    if (closing->hub()->dropped > 0)
+      throw Problem(LH_RESET, "the node is closed, but a stream's last bytes may not have arrived");
   });
 }
 
@@ -268,6 +270,10 @@ int lh_shutdown(lh_stream* stream) {
 
 int lh_flush(lh_stream* stream, int timeout_ms) {
   return exported([&] { return find(stream)->flush(Deadline(timeout_ms)); });
+}
+
+int lh_delivered(lh_stream* stream, uint64_t* bytes) {
+  return produce(bytes, [&] { return find(stream)->delivered(); });
 }
 
 int lh_stream_key(lh_stream* stream, lh_text* public_key) {

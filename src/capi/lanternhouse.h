@@ -6,7 +6,7 @@
  * - A call that can wait takes `timeout_ms`. With 0 it never waits for the network, and with
  *   LH_FOREVER it has no limit. If the time runs out it returns LH_AGAIN, and may be repeated.
  * - A handle is a number and not an address. Once it is closed, calls with it return LH_CLOSED, and
- *   so do those that were waiting.
+ *   so do those that were waiting. Neither a signal nor pthread_cancel ends a wait.
  * - A process that forks while it has a node cannot use the library in the child.
  */
 #ifndef LANTERNHOUSE_H
@@ -14,6 +14,7 @@
 
 /* NOLINTBEGIN(modernize-*): this is C. */
 #include <stddef.h>
+#include <stdint.h>
 
 #ifdef __cplusplus
 extern "C" {
@@ -93,13 +94,14 @@ typedef struct lh_node_options {
 /* It contacts nobody until it is first used. */
 int lh_node_open(const lh_node_options* options, lh_node** node);
 /* Closes all its handles. Streams whose end you have given get up to 5 s to be delivered, and the
- * rest are reset. */
+ * rest are reset. It returns LH_RESET if that was too short, or the node is asleep and so cannot
+ * deliver them. It is closed all the same. */
 int lh_node_close(lh_node* node);
 /* Joins the network as a visitor, and waits until a dial would begin at once. Dials do not need it.
  * After LH_AGAIN, lh_last_error says what is missing. */
 int lh_node_ready(lh_node* node, int timeout_ms);
-/* {"client": ..., "host": ...}, each null or as `lanternhouse status --json` has it. Like snprintf,
- * it returns the length of the whole. */
+/* {"asleep": ..., "client": ..., "host": ...}, with each role null or as `lanternhouse status`
+ * has it. Like snprintf, it returns the length of the whole. */
 ptrdiff_t lh_node_status(lh_node* node, char* json, size_t size);
 
 /* A sleeping node sends nothing and uses no CPU. Its dials fail with LH_ASLEEP. Its streams go on
@@ -183,13 +185,16 @@ ptrdiff_t lh_read(lh_stream* stream, void* bytes, size_t size, int timeout_ms);
 ptrdiff_t lh_write(lh_stream* stream, const void* bytes, size_t size, int timeout_ms);
 /* Ends this direction cleanly. Reading goes on. */
 int lh_shutdown(lh_stream* stream);
-/* Waits until all that was written has been read by the service, or has reached the visitor. */
+/* Waits until the service has read all that was written. A service can call it only after
+ * lh_shutdown, and it then waits until all has reached the visitor. */
 int lh_flush(lh_stream* stream, int timeout_ms);
+/* How many bytes are known to have arrived, for a stream on which writing goes on. A flush asks. */
+int lh_delivered(lh_stream* stream, uint64_t* bytes);
 /* The public key that the visitor proved, or "" if none was asked for. */
 int lh_stream_key(lh_stream* stream, lh_text* public_key);
 /* Every stream needs one of these two, even after an error. lh_close sends what was written, and
  * then a clean end, or a reset if bytes are left unread. It gives up on a peer that takes nothing
- * for a minute. lh_reset tells the peer at once that bytes may be missing. */
+ * for ten minutes. lh_reset tells the peer at once that bytes may be missing. */
 int lh_close(lh_stream* stream);
 int lh_reset(lh_stream* stream);
 
@@ -202,7 +207,7 @@ int lh_key_public(const char* secret_key, lh_text* public_key);
 /* What a service sees of a dial in the name of that address. */
 int lh_key_of_address(const char* address, lh_text* public_key);
 /* Stores a key for dials to that address, in a file that does not name it. With NULL it makes one,
- * unless there is one. It never replaces a key. `public_key` may be NULL. */
+ * unless there is one. It gives LH_FAILED sooner than replace a key. `public_key` may be NULL. */
 int lh_key_store(lh_node* node, const char* address, const char* secret_key, lh_text* public_key);
 int lh_key_forget(lh_node* node, const char* address);
 

@@ -1,5 +1,7 @@
 #include "capi/node_thread.h"
 
+#include <sys/file.h>
+
 #include <csignal>
 
 #include "base/log.h"
@@ -58,6 +60,10 @@ void NodeThread::run(Settings settings, Outcome started) {
   }
   hub()->set_loop(nullptr);
   announce();
+  engine.reset();
+  loop.reset();
+  // A child that the application has forked shares the lock.
+  flock(folder->lock().descriptor(), LOCK_UN);
 }
 
 void NodeThread::abandon() {

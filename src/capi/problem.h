@@ -1,5 +1,7 @@
 #pragma once
 
+#include <pthread.h>
+
 #include <exception>
 #include <memory>
 
@@ -37,9 +39,22 @@ struct LastProblem {
 int report(const Problem& problem);
 const LastProblem& last_problem();
 
+// A cancellation would unwind through the border, which ends the process.
+class Uncancellable {
+ public:
+  Uncancellable() { pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &before_); }
+  Uncancellable(const Uncancellable&) = delete;
+  Uncancellable& operator=(const Uncancellable&) = delete;
+  ~Uncancellable() { pthread_setcancelstate(before_, &before_); }
+
+ private:
+  int before_ = 0;
+};
+
 // Runs the body of an exported function.
 template <class Body>
 auto exported(const Body& body) noexcept -> decltype(+body()) {
+  const Uncancellable uncancellable;
   try {
     return body();
   } catch (const std::exception&) {

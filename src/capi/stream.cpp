@@ -6,8 +6,9 @@ namespace {
 // Each way. The session's own windows hold the rest, within its budget.
 constexpr std::size_t kBuffer = 256 << 10;
 constexpr std::size_t kBufferUntilAccepted = 16 << 10;
-// A peer must not be able to keep a stream that the application has closed.
-constexpr Duration kLinger = 1min;
+// A peer must not be able to keep the buffer of a stream that the application has closed. Credit
+// shows a slow reader's progress only in steps of 128 KiB or more.
+constexpr Duration kLinger = 10min;
 
 int again() { return report({LH_AGAIN, "the time ran out"}); }
 
@@ -80,6 +81,7 @@ class Stream::OwnPipe final : public Pipe {
     for (const std::uint64_t offset : {stream_->question_, stream_->written_ + 1}) {
       if (before.is_pending(offset) && !confirmed.is_pending(offset)) stream_->announce(lock);
     }
+    stream_->ask(lock);
     stream_->count_delivery(lock);
   }
 
@@ -99,7 +101,9 @@ class Stream::OwnPipe final : public Pipe {
   }
 
   void linger() {
-    linger_.start(kLinger, [this] { stream_->reset(); });
+    linger_.start(kLinger, [this] {
+      if (!stream_->unsent(1).empty()) stream_->reset();
+    });
   }
 
   const std::shared_ptr<Stream> stream_;
@@ -155,16 +159,33 @@ void Stream::shut_down() {
   if (problem_ && !wrote_end_) throw Problem(*problem_);
   wrote_end_ = true;
   wake_loop(lock);
+  announce(lock);
 }
 
 int Stream::flush(const Deadline& deadline) {
   Lock lock(mutex_);
+  if (of_service_ && !wrote_end_)
+    return report(
+        {LH_MISUSE, "a visitor confirms only the end, so a service must give that first"});
   const std::uint64_t offset = last_offset();
-  if (!wrote_end_ && std::exchange(question_, offset) != offset) wake_loop(lock);
+  flushing_ = offset;
+  ask(lock);
   if (!await(lock, deadline, [&] { return !confirmed_.is_pending(offset) || problem_; }))
     return again();
   if (confirmed_.up_to(offset) <= ReadState::kUnseen) return LH_OK;
   return report(problem_.value_or(Problem(LH_RESET, "the peer left bytes unread")));
+}
+
+// One at a time. A question that kept ahead of a steady writer would never be reached.
+void Stream::ask(const Lock& lock) {
+  if (wrote_end_ || flushing_ <= question_ || confirmed_.is_pending(question_)) return;
+  question_ = flushing_;
+  wake_loop(lock);
+}
+
+std::uint64_t Stream::delivered() const {
+  const Lock lock(mutex_);
+  return std::min(written_, std::max(confirmed_.read, confirmed_.lost ? 0 : confirmed_.unseen));
 }
 
 void Stream::close() {
@@ -191,7 +212,7 @@ void Stream::abandon() {
   has_ended ? close() : reset();
 }
 
-Bytes Stream::early_bytes(std::size_t most) const {
+Bytes Stream::unsent(std::size_t most) const {
   const Lock lock(mutex_);
   return copy_of(out_.front(most));
 }

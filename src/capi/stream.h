@@ -10,8 +10,10 @@ namespace lh::capi {
 // What a socket is between a daemon and a program: a bounded buffer each way, and how each ended.
 class Stream final : public Object, public std::enable_shared_from_this<Stream> {
  public:
-  explicit Stream(std::shared_ptr<Hub> hub, const std::optional<DhPublic>& client = std::nullopt)
-      : Object(std::move(hub)), client_(client) {}
+  // A visitor's, and a service's.
+  explicit Stream(std::shared_ptr<Hub> hub) : Object(std::move(hub)) {}
+  Stream(std::shared_ptr<Hub> hub, const std::optional<DhPublic>& client)
+      : Object(std::move(hub)), of_service_(true), client_(client) {}
 
   // For the application. lanternhouse.h describes them.
   const std::optional<DhPublic>& client() const { return client_; }
@@ -20,12 +22,13 @@ class Stream final : public Object, public std::enable_shared_from_this<Stream> 
   std::ptrdiff_t write(ByteSpan bytes, const Deadline& deadline);
   void shut_down();
   int flush(const Deadline& deadline);
+  std::uint64_t delivered() const;
   void close();
   void reset();
   void abandon() override;
 
-  // For the loop. Until it has a pipe, `early_bytes` gives what has been written.
-  Bytes early_bytes(std::size_t most) const;
+  // For the loop. What has been written, and not yet read from its pipe.
+  Bytes unsent(std::size_t most) const;
   // Once. The session already holds `sent_early` of those.
   std::unique_ptr<Pipe> open_pipe(Scheduler& scheduler, std::size_t sent_early,
                                   std::shared_ptr<void> kept = nullptr);
@@ -38,11 +41,13 @@ class Stream final : public Object, public std::enable_shared_from_this<Stream> 
   class OwnPipe;
 
   void wake_loop(const Lock& lock);
+  void ask(const Lock& lock);
   void cut(const Lock& lock);
   void count_delivery(const Lock& lock);
   // As in Confirmed.
   std::uint64_t last_offset() const { return written_ + (wrote_end_ ? 1 : 0); }
 
+  const bool of_service_ = false;
   const std::optional<DhPublic> client_;
   ByteQueue in_;
   ByteQueue out_;
@@ -53,6 +58,8 @@ class Stream final : public Object, public std::enable_shared_from_this<Stream> 
   bool cut_ = false;
   std::optional<Problem> problem_;
   std::uint64_t written_ = 0;
+  // The offset that a flush awaits, and the one that has been asked about.
+  std::uint64_t flushing_ = 0;
   std::uint64_t question_ = 0;
   Confirmed confirmed_;
   // The loop is to be woken once `in_` holds no more than this.

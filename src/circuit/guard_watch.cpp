@@ -165,6 +165,15 @@ void GuardWatch::hurry(Colour colour) {
   }
 }
 
+void GuardWatch::drop_probes() {
+  lifetime_.renew();
+  std::erase_if(health_, [](const auto& entry) { return !entry.second.failed; });
+  for (auto& [guard, health] : health_) {
+    health.probing = health.overdue = false;
+    health.timer.stop();
+  }
+}
+
 void GuardWatch::retry_now(Colour colour) {
   hurry(colour);
   for (const auto& pin : pinned(colour).pins) {

@@ -53,6 +53,8 @@ class GuardWatch {
   void hurry(Colour colour);
   // The same, and it ends even the shortest pause after a failure.
   void retry_now(Colour colour);
+  // The probes under way say nothing of the guards. `retry_now` must follow.
+  void drop_probes();
   // It answers, but reaches no vanguard. It counts as failed until this is taken back.
   void set_cut_off(const NodeId& guard, bool cut_off);
   bool is_cut_off(const NodeId& guard) const { return cut_off_.contains(guard); }

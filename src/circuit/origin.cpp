@@ -330,6 +330,11 @@ void Origin::tick() {
   if (slept) reconnect();
 }
 
+void Origin::note_links_cut() {
+  guards_.drop_probes();
+  loop_.defer(lifetime_.guard([this] { reconnect(); }));
+}
+
 void Origin::reconnect() {
   last_tick_ = loop_.now();
   for (const Colour colour : kColours) guards_.retry_now(colour);

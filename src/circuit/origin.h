@@ -76,8 +76,9 @@ class Origin {
   void hurry(Colour colour);
   // A host notices a silent guard in seconds only for a while after this, or after a visit.
   void stay_alert(Colour colour) { of_colour(vanguards_, colour).keep_heartbeat(); }
-  // The machine has woken, or has another network, so what failed before may work now.
-  void reconnect();
+  // The node has cut its own links, which are about to hear of it. No guard is to blame, and what
+  // failed before may work now.
+  void note_links_cut();
   // See GuardFeeds.
   void rejoin(GuardFeeds::Rejoined done) { feeds_.rejoin(std::move(done)); }
   // Whether it has a roster and a stem of each colour that it needs; if not, why not.
@@ -164,6 +165,7 @@ class Origin {
   void settle();
   void update_pins();
   void tick();
+  void reconnect();
   void beat(Colour colour);
   void check_quiet_guards(Colour colour, Duration quiet);
   void check_ready();

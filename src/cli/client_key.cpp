@@ -31,7 +31,8 @@ std::optional<Secret> read_import(const Arguments& arguments) {
 }
 
 int export_key(const Path& state, const ServiceKey& service, const Setting& file) {
-  const auto key = load_client_key(state, service).key;
+  const auto [key, failed] = load_client_key(state, service);
+  if (failed) throw Error("the key cannot be read");
   if (!key) throw Error("no key is stored for that address");
   if (!create_key(file.path(), kClientKeyKind, key->secret())) file.fail("that file exists");
   print_line(format_client_key(key->public_key()));

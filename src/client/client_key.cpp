@@ -72,11 +72,11 @@ KeyReading load_client_key(const Path& state, const ServiceKey& service) {
 DhKey store_client_key(const Path& state, const ServiceKey& service,
                        const std::optional<Secret>& wanted) {
   Path file = state / "keys" / open_name(service);
-  if (!read_file(file)) file = hidden_file(state, service);
+  if (std::error_code unknown; !exists(file, unknown)) file = hidden_file(state, service);
   if (wanted) std::ignore = create_key(file, kClientKeyKind, *wanted);
   const Secret stored = load_or_create_key(file, kClientKeyKind);
   if (wanted && stored != *wanted) {
-    throw UsageError("another key is stored for that address; forget that one first");
+    throw Error("another key is stored for that address; forget that one first");
   }
   return DhKey(stored);
 }

@@ -57,7 +57,7 @@ DhPublic Keyring::hold(const ServiceKey& service, const std::optional<Secret>& w
   const auto [held, is_new] = held_.try_emplace(service, wanted.value_or(Secret::generate()));
   if (is_new) ++changes_[service];
   if (wanted && held->second.secret() != *wanted) {
-    throw UsageError("another key is held for that address; forget that one first");
+    throw Error("another key is held for that address; forget that one first");
   }
   return held->second.public_key();
 }

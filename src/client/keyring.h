@@ -23,7 +23,7 @@ class Keyring {
   void find(const ServiceKey& service, const Found& found);
   // As `store_client_key`, but a key that is held in memory stays there, and is the one given.
   void store(const ServiceKey& service, const std::optional<Secret>& wanted, const Added& done);
-  // The same without the disk. The key comes before a stored one. Both throw UsageError if another
+  // The same without the disk. The key comes before a stored one. Both throw Error if another
   // than `wanted` is held.
   DhPublic hold(const ServiceKey& service, const std::optional<Secret>& wanted);
   void forget(const ServiceKey& service, const Forgotten& done);

@@ -77,11 +77,8 @@ void Node::network_changed() {
 
 void Node::reconnect() {
   route_.switch_on();
-  // After the links have heard of their end.
-  loop_.defer(lifetime_.guard([this] {
-    if (client_) client_->origin().reconnect();
-    if (host_) host_->origin().reconnect();
-  }));
+  if (client_) client_->origin().note_links_cut();
+  if (host_) host_->origin().note_links_cut();
 }
 
 }  // namespace lh::node

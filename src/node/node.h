@@ -57,7 +57,6 @@ class Node {
   std::optional<Client> client_;
   std::optional<Host> host_;
   std::unique_ptr<ExtraLoops> extra_loops_;
-  Lifetime lifetime_;
 };
 
 }  // namespace lh::node

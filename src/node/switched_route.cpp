@@ -1,5 +1,9 @@
 #include "node/switched_route.h"
 
+#include <sys/socket.h>
+
+#include "runtime/system_socket.h"
+
 namespace lh {
 
 // Neither call may run a callback, since that could destroy other members.
@@ -59,8 +63,11 @@ class SwitchedRoute::Connection final : public Socket, private Member {
 
  private:
   void switch_off() override {
-    // After a plain close, the kernel would go on sending what is unacknowledged.
-    reset_on_close(true);
+    if (!socket_) return;
+    // This resets it. After a close the kernel would go on sending what is unacknowledged, and a
+    // child that the application has forked would keep it open.
+    const sockaddr nowhere{.sa_family = AF_UNSPEC};
+    std::ignore = ::connect(descriptor_of(*socket_), &nowhere, sizeof nowhere);
     socket_.reset();
   }
   void switch_on() override {

@@ -6,7 +6,8 @@
 
 namespace lh {
 
-// A route whose connections can all be cut at once. It must outlive them.
+// A route whose connections can all be cut at once. They must be a SystemLoop's, and it must
+// outlive them.
 class SwitchedRoute final : public Route {
  public:
   SwitchedRoute(Scheduler& scheduler, Route& inner) : scheduler_(scheduler), inner_(inner) {}

@@ -60,7 +60,7 @@ def test_a_key_is_never_replaced_or_stored_unasked(lab):
     first, second = key(one, address), key(other, address)
     key(one, address, "--export", file)
     key(other, address, "--export", file, status=2)
-    key(other, address, "--import", file, status=2)
+    key(other, address, "--import", file, status=1)
     key(other, address, "--import", file, "--forget", status=2)
     assert key(other, address) == second
     assert key(other, address, "--forget") == "The key is forgotten."

@@ -3,6 +3,7 @@
 import asyncio
 import os
 import sys
+import time
 
 import lanternhouse
 import pytest
@@ -56,6 +57,8 @@ async def streams():
         far_writer.transport.abort()
         with pytest.raises(ConnectionResetError):
             await reader.read()
+        with pytest.raises(ConnectionResetError):
+            await lanternhouse.flush(writer)
 
         reader, writer = await dial(visitor, listener.address)
         far_reader, far_writer = await listener.accept()
@@ -75,6 +78,39 @@ async def streams():
         for address, port in ((listener.address, (1 << 32) + 7), (listener.address + "\0", 7)):
             with pytest.raises(ValueError):
                 await visitor.dial(address, port)
+
+
+async def endings():
+    async def pour():
+        while True:
+            writer.write(bytes(100_000))
+            await writer.drain()
+            await asyncio.sleep(0)
+
+    async def last_bytes():
+        last = b""
+        while more := await reader.read(1 << 20):
+            last = (last + more)[-3:]
+        return last
+
+    async with Node("a", "network.toml") as host, Node("b", "network.toml") as visitor:
+        listener = await listen(host)
+        _, writer = await dial(visitor, listener.address)
+        reader, _ = await listener.accept()
+        writer.write(b"one")
+        pouring, reading = asyncio.create_task(pour()), asyncio.create_task(last_bytes())
+        await lanternhouse.flush(writer)
+        pouring.cancel()
+        await lanternhouse.flush(writer)
+        # More than the library takes at once.
+        writer.write(bytes(300_000) + b"end")
+        writer.close()
+        began = time.monotonic()
+        if await visitor.close():
+            assert await reading == b"end"
+        else:
+            assert time.monotonic() - began >= 5
+            await asyncio.gather(reading, return_exceptions=True)
 
 
 async def contacts(count):

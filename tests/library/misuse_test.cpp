@@ -1,6 +1,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <cstring>
 #include <future>
 
@@ -129,14 +130,30 @@ TEST_F(Misuse, FromThreadsThatRaceWithTheCloseGetsOnlyThatError) {
   for (auto& thread : threads) EXPECT_EQ(thread.get(), LH_CLOSED);
 }
 
+TEST_F(Misuse, ByCancellingAThreadThatWaitsLeavesItWaiting) {
+  int result = LH_FAILED;
+  std::thread waiting([&] {
+    lh_stream* none = nullptr;
+    pthread_cancel(pthread_self());
+    result = lh_accept(listener, 100, &none);
+    pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, nullptr);
+  });
+  waiting.join();
+  EXPECT_GE(result, LH_AGAIN);
+}
+
 // With an idle node, since a sanitizer's allocator may be locked by a thread that is at work.
-TEST(MisuseAfterAFork, GetsAnErrorAndDoesNotHang) {
+TEST(MisuseAfterAFork, GetsAnErrorAndLeavesTheParentItsFolder) {
   const Node node;
   lh_node_sleep(node.handle);
   std::this_thread::sleep_for(std::chrono::seconds(1));
   const pid_t child = fork();
-  if (child == 0) _exit(-lh_node_ready(node.handle, LH_FOREVER));
+  if (child == 0) _exit(raise(SIGSTOP) - lh_node_ready(node.handle, LH_FOREVER));
   int status = 0;
+  waitpid(child, &status, WUNTRACED);
+  lh_node_close(node.handle);
+  EXPECT_EQ(try_opening({.state = node.state.c_str()}), LH_OK);
+  kill(child, SIGCONT);
   waitpid(child, &status, 0);
   EXPECT_EQ(-WEXITSTATUS(status), LH_MISUSE);
 }

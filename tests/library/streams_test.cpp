@@ -33,6 +33,7 @@ TEST_F(Streams, EachDirectionEndsByItself) {
   EXPECT_EQ(lh_flush(near, kPatience), LH_OK);
   EXPECT_EQ(key_of(far), "");
   write(far, "answer");
+  EXPECT_EQ(lh_flush(far, kPatience), LH_MISUSE);
   EXPECT_EQ(lh_close(far), LH_OK);
   EXPECT_EQ(read(near), "answer");
 }
@@ -95,6 +96,13 @@ TEST_F(Streams, WhatWasClosedOutlastsItsListenerAndItsNode) {
   lh_close(far);
   lh_node_close(host.handle);
   EXPECT_EQ(heard.get(), "goodbye");
+}
+
+TEST_F(Streams, ANodeThatCouldNotDeliverSaysSoAsItCloses) {
+  lh_node_sleep(visitor.handle);
+  write(near, "goodbye");
+  lh_close(near);
+  EXPECT_EQ(lh_node_close(visitor.handle), LH_RESET);
 }
 
 TEST_F(Streams, OneReadForEachEventGetsEverything) {

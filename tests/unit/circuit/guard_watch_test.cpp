@@ -142,6 +142,17 @@ TEST_F(GuardWatchInCrowd, AnIdleClientRestsBeforeItDialsAgainUntilAVisitNeedsTha
   EXPECT_FALSE(rests());
 }
 
+TEST_F(GuardWatchInCrowd, AGuardIsNotBlamedForALinkThatTheNodeCutItself) {
+  start(1h);
+  watch_->check(guard_.peer.id);
+  watch_->drop_probes();
+  links_.give_up_dial(guard_.peer.id);
+  loop_.run_ready();
+  clock_.advance(1min);
+  EXPECT_EQ(watch_->current(Colour::kAmber)->id, guard_.peer.id);
+  EXPECT_EQ(links_.link_count(), 0);
+}
+
 TEST_F(GuardWatchInCrowd, OnANewNetworkAGuardThatFailedIsDialledAtOnce) {
   start(1h);
   watch_->check(guard_.peer.id);
