@@ -247,7 +247,8 @@ void Line::send_within(Duration delay) {
 }
 
 bool Line::has_room() const {
-  return outbox_.has_room() && outbox_.size() * wire::kRecordSize < window_.size();
+  // Two circuits have a window each.
+  return outbox_.has_room() && (second_ || outbox_.size() * wire::kRecordSize < window_.size());
 }
 
 bool Line::wants_data() {
@@ -288,25 +289,19 @@ void Line::send_queued(bool more) {
   delay_.stop();
 }
 
-// A circuit that has nothing new to carry repeats what is late on the other. Lateness goes by its
-// own delay, or two circuits behind one thin line would each carry everything.
+// A circuit that has nothing new to carry repeats what is late on the other.
 void Line::repeat_late() {
   const Time now = scheduler_.now();
-  Time next = Time::max();
   for (const auto& [leg, other] : {std::tie(*second_, *current_), std::tie(*current_, *second_)}) {
-    const Duration delay = leg.stripe->delay(now);
-    const Duration patience = delay + std::max(delay / 2, kLongQueue);
-    while (leg.stripe->has_room_for_repeat() && leg.takes_record()) {
-      const auto number = other.stripe->take_late(now - patience);
-      if (!number) {
-        if (const auto sent = other.stripe->next_to_take()) next = std::min(next, *sent + patience);
-        break;
-      }
+    const Time sent_by = now - leg.stripe->delay(now) - kLongQueue;
+    while (leg.stripe->outruns(*other.stripe, now) && leg.takes_record()) {
+      const auto number = other.stripe->take_late(sent_by);
+      if (!number) break;
       if (Outbox::Record* record = outbox_.find(*number)) send_record(leg, *number, *record);
     }
     leg.stripe->flushed(now);
   }
-  if (next < late_.deadline()) late_.start_at(next, [this] { owner_.wake(); });
+  if (!outbox_.empty() && !late_.running()) late_.start(kLongQueue / 2, [this] { owner_.wake(); });
 }
 
 // False if one is still owed.

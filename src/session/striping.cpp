@@ -7,13 +7,13 @@ namespace lh::session {
 Stripe::Stripe(Duration round_trip, std::uint32_t count, std::uint32_t first, std::uint32_t next,
                Time now)
     : count_(count), timely_(next - first), delay_(round_trip + kLongQueue) {
-  for (std::uint32_t number = first; number != next; ++number)
-    flight_.push_back({number, now - delay_});
+  for (std::uint32_t number = first; number != next; ++number) flight_.push_back({number, now});
 }
 
-bool Stripe::has_room_for_repeat() const {
-  constexpr std::size_t kFirstRepeats = 32;
-  return flight_.size() < std::max(kFirstRepeats, count_ - flight_.size());
+bool Stripe::outruns(const Stripe& other, Time now) const {
+  // Even one that has yet to carry anything takes over from one that has stopped.
+  const double rate = std::max(last_rate_, 1 / in_seconds(delay(now) + kLongQueue));
+  return rate > 2 * other.rate_.per_second(now);
 }
 
 bool Stripe::has_room() const {
@@ -40,13 +40,10 @@ bool Stripe::arrived(std::uint32_t count, Time now, Duration round_trip) {
     if (!late_.empty() && late_.front().number == flight_.front().number) late_.pop_front();
   }
   timely_ = std::min(timely_, flight_.size());
+  rate_.count(now, static_cast<double>(before - flight_.size()));
+  last_rate_ = rate_.per_second(now);
   window_.acknowledged(now, (before - flight_.size()) * wire::kRecordSize, round_trip);
   return true;
-}
-
-std::optional<Time> Stripe::next_to_take() const {
-  if (!late_.empty()) return late_.back().at;
-  return timely_ == 0 ? std::nullopt : std::optional(flight_[flight_.size() - timely_].at);
 }
 
 std::optional<std::uint32_t> Stripe::take_late(Time sent_by) {

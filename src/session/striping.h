@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/bytes.h"
+#include "base/rate.h"
 #include "session/send_window.h"
 
 namespace lh::session {
@@ -26,9 +27,10 @@ class Stripe {
          Time now);
 
   bool has_room() const;
-  // A repeat is wasted if both circuits are behind one full link, so it has no more in flight for
-  // those than it has shown that it delivers.
-  bool has_room_for_repeat() const;
+  // Whether it should repeat what is late on the other. A short queue does not show that: two
+  // circuits behind one full link deliver at the same rate, and a repeat only takes a new record's
+  // place.
+  bool outruns(const Stripe& other, Time now) const;
   // How long a record that is sent now is likely to wait for its acknowledgement.
   Duration delay(Time now) const;
 
@@ -41,8 +43,6 @@ class Stripe {
   // A record that was sent by that time, for the other circuit to repeat. Each is given once. The
   // newest comes first, since this circuit is about to deliver the oldest.
   std::optional<std::uint32_t> take_late(Time sent_by);
-  // The earliest time for which that may give one.
-  std::optional<Time> next_to_take() const;
 
  private:
   struct Sent {
@@ -58,6 +58,9 @@ class Stripe {
   std::deque<Sent> late_;
   // Of the last record to be acknowledged.
   Duration delay_;
+  // In records. The second does not fade while the circuit has nothing to carry.
+  Rate rate_{500ms};
+  double last_rate_ = 0;
   SendWindow window_{kLongQueue};
 };
 

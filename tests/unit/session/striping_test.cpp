@@ -49,7 +49,7 @@ TEST(Striping, TwoSlowCircuitsAddUpAndRepeatLittle) {
   // One takes 23 s.
   EXPECT_LT(world.finish(world.begin(4 * kMiB)), 14s);
   const std::size_t cells = world.circuit->sent_by(1) + world.second->sent_by(1);
-  EXPECT_LT(cells * wire::kRecordSize, 5 * kMiB);
+  EXPECT_LT(cells * wire::kRecordSize, 4 * kMiB * 103 / 100);
 }
 
 TEST(Striping, ASlowerSecondCircuitCostsLittle) {
