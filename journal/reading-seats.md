@@ -48,6 +48,7 @@ What the rule needed besides:
 | A peer that names a membership which cannot be read is one seat out | A review. One liar could stop its arcs after any recovery entry, by inventing one |
 | A predecessor that stores a generation must also store its members, or a recovery entry can hide them | The checker, once in 2,500 on five seats. **This was my own fault, and could have given an old fetch** |
 | After a recovery entry, k seats that have caught up are enough, where it was a quorum | 1 stall in 2,500 on nine seats |
+| A membership leads to the present one only if its own holders' entries were kept | A second review, by reading. Any later holder had passed for a successor, even one seated after a recovery entry had left the first out. With two liars that gave an old fetch. The authorities' rule for replacing seats hid it, and 18,000 schedules had not found it |
 | A newcomer is sure only once its disk says so | Reasoning |
 | Only a newcomer needs the generation stored. A restarted seat is no worse than one that never stopped | Reasoning. It replaced the exception for a ring's first generation |
 
@@ -106,12 +107,26 @@ A derived ring now has the top-ups as spare holders, so services are found thoug
 
 ## The long runs
 
-Schedules cost about 60 ms, spread evenly over the code, so a million is 17 core-hours. 18,000 [ran on the final rule](../docs/faults.md#simulated-schedules), and 32,000 just before the review's three changes, with no failure.
+Schedules cost about 60 ms at first, so a million were 17 core-hours. 18,000 [ran on the final rule](../docs/faults.md#simulated-schedules), and 32,000 just before the review's three changes, with no failure.
 They did not find what the review did: their disks fail for 10 s at most.
 
 Seeds 646 and 816, on an earlier release's ring, each failed an owed fetch beside two dead seats. My guess was a recovery entry, and neither had one. Nor did the kind of ring matter. A founder that had been emptied caught up,
 said that it was sure, and restarted before its disk had recorded that: 5 ms later in one, and with a failing disk in the other. It was then an emptied disk again, and one intact seat was missing.
 Newcomers already waited for that record. Now every seat does whose disk lacks the ring's incarnation.
+
+## What a schedule costs
+
+The profile was flat. The shares are of the time before each change, and the changes were not timed apart.
+
+| Change | Share that it aimed at |
+|---|---|
+| A free list for each size, in place of malloc and the product's wiping | 27% |
+| Relays take up only the service's arc. Their other arcs' requests had never been answered anyway | About 20% |
+| A signature that the process has just made is not verified, and a key pair is derived once | 10% |
+| A message is copied once, and its time limit is cancelled by its reply | 5% |
+
+Together, on a busy machine, seven seats went from 83 to 44 ms and nine from 112 to 67. A build with `-march=native`, link-time optimisation and a profile gave 40 and 60, for 25 CPU-minutes of compiling, and was dropped.
+I had guessed that it would nearly halve the time. A third of its time on nine seats went to reading seats, and fewer searches there brought the ordinary build to 40 and 55.
 
 ## Copying past the storage limit
 

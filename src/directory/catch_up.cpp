@@ -17,11 +17,19 @@ constexpr Duration kHeadStart = 1s;
 // For the seats beyond a quorum.
 constexpr Duration kPatience = 1s;
 
-// Whether each of those seats is still so held, or has since gone to another.
-bool leads_to(const std::vector<SeatHistory>& earlier, const std::vector<SeatState>& present) {
-  return std::ranges::equal(earlier, present, [](const SeatHistory& then, const SeatState& now) {
-    return !then.empty() &&
-           (SeatState{then[0].id, then[0].joined} == now || then[0].joined < now.joined);
+// Whether no recovery entry has left out the entry that seated that holder. The roster forgets a
+// seat's oldest holders, but an entry is kept if a later one of its epoch is.
+bool was_kept(const SeatHolder& holder, const SeatHistory& seat) {
+  return holder.joined == 0 || std::ranges::any_of(seat, [&](const SeatHolder& known) {
+           return known == holder || (known.joined > holder.joined &&
+                                      epoch_of(known.joined) == epoch_of(holder.joined));
+         });
+}
+
+// Whether each of those seats is still so held, or has since gone from that holder to another.
+bool leads_to(const std::vector<SeatHistory>& earlier, const std::vector<SeatHistory>& present) {
+  return std::ranges::equal(earlier, present, [](const SeatHistory& then, const SeatHistory& now) {
+    return !then.empty() && was_kept(then[0], now);
   });
 }
 
@@ -205,7 +213,7 @@ bool CatchUp::enough(const wire::DiskState& own) {
 bool CatchUp::has_read_lost(const wire::DiskState& namer, const ReadingGoal& goal,
                             const wire::DiskState& own, std::size_t& room) {
   return std::ranges::all_of(namer.earlier, [&](const wire::Membership& members) {
-    return leads_to(members.seats, seating_.seats) || has_read(members.seats, goal, own, room);
+    return leads_to(members.seats, seats_) || has_read(members.seats, goal, own, room);
   });
 }
 
@@ -215,7 +223,9 @@ bool CatchUp::has_read(const Seats& seats, const ReadingGoal& goal, const wire::
     const SeatReading reading(seats, [&](const NodeId& id) -> const wire::DiskState* {
       if (id == context_.id) return &own;
       if (std::ranges::count(ignored, id) > 0) return nullptr;
-      const auto peer = std::ranges::find(peers_, id, &Peer::id);
+      // Each reply costs hundreds of these searches, and the first byte saves a call of memcmp.
+      const auto peer = std::ranges::find_if(
+          peers_, [&](const Peer& one) { return one.id.bytes[0] == id.bytes[0] && one.id == id; });
       if (peer != peers_.end())
         return peer->copy && peer->lease.covers(moment) ? &peer->copy->disk : nullptr;
       if (room == 0) return nullptr;

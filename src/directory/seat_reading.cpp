@@ -14,11 +14,14 @@ bool has_caught_up(const SeatHolder& holder, const wire::DiskState* disk) {
 
 SeatReading::SeatReading(const std::vector<SeatHistory>& seats, const Disks& disks) {
   // A relay that has moved stands for its present seat, if it can.
-  for (const bool alone : {true, false}) {
-    for (const SeatHistory& seat : seats) {
-      if (!seat.empty() && has_caught_up(seat[0], disks(seat[0].id)) == alone) add(seat, disks);
-    }
+  std::vector<const SeatHistory*> newcomers;
+  witnesses_.reserve(seats.size());
+  for (const SeatHistory& seat : seats) {
+    const wire::DiskState* disk = seat.empty() ? nullptr : disks(seat[0].id);
+    if (disk == nullptr) continue;
+    has_caught_up(seat[0], disk) ? add(seat, disks) : newcomers.push_back(&seat);
   }
+  for (const SeatHistory* seat : newcomers) add(*seat, disks);
 }
 
 void SeatReading::add(const SeatHistory& seat, const Disks& disks) {

@@ -323,5 +323,26 @@ TEST_P(Recoveries, NorWhenSeatsAreReplacedBeforeAndAfterThem) {
   EXPECT_GT(found, seeds_ / 8);
 }
 
+TEST(LeftOutNewcomer, IsStillReadIfItsSeatHasSinceGoneToAThird) {
+  Story story;
+  const std::size_t before = story.newest();
+  const auto left_out = story.replace(story.a);
+  story.settle();
+  story.liars = {story.b, story.c};
+  story.cut_off({story.a, story.f, story.g});
+  ASSERT_TRUE(story.publishes());
+  story.kill_service();
+
+  ASSERT_TRUE(story.recover(before));
+  ASSERT_TRUE(story.remove(left_out));
+  story.replace(story.a);
+  story.cut_off({left_out, story.d, story.e});
+  story.settle();
+  EXPECT_FALSE(story.sure(story.f, story.period()));
+  story.cut_off({});
+  story.settle();
+  EXPECT_EQ(story.fetched(), 2U);
+}
+
 }  // namespace
 }  // namespace lh
