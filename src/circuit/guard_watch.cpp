@@ -81,7 +81,7 @@ const RelayInfo* GuardWatch::best(Colour colour, const Silent& silent) const {
   const RelayInfo* best = nullptr;
   // Our roster may be old, so a guard that is marked down beats one that we know to be silent.
   const auto flaws = [&](const RelayInfo& relay) {
-    return (silent(relay.id) ? 2 : 0) + (relay.up() ? 0 : 1);
+    return (silent(relay.id) ? 2 : 0) + (relay.up() && !is_passed_over(relay.id) ? 0 : 1);
   };
   for (const auto& pin : pinned(colour).pins) {
     const RelayInfo* relay = find(pin.id);
@@ -91,6 +91,42 @@ const RelayInfo* GuardWatch::best(Colour colour, const Silent& silent) const {
     if (best == nullptr || flaws(*relay) < flaws(*best)) best = relay;
   }
   return best;
+}
+
+// A later weight is not heeded, or whoever could change it would move this host's traffic.
+std::uint32_t GuardWatch::first_weight(const RelayInfo& guard) const {
+  return first_weights_.try_emplace(guard.id, std::max(guard.weight, 1U)).first->second;
+}
+
+GuardWatch::InUse GuardWatch::in_use(Colour colour) const {
+  InUse used{current(colour)};
+  if (capacity_ == 0 || used.front() == nullptr) return used;
+  const auto is_unused = [&](const NodeId& id) { return std::ranges::count(used, find(id)) == 0; };
+  std::uint64_t sum = first_weight(*used.front());
+  for (std::size_t place = 1; place < used.size() && sum < capacity_; ++place) {
+    const RelayInfo* next = standby(colour, is_unused);
+    if (next == nullptr || !next->up() || is_passed_over(next->id)) break;
+    used.at(place) = next;
+    sum += first_weight(*next);
+  }
+  return used;
+}
+
+bool GuardWatch::is_in_use(Colour colour, const NodeId& guard) const {
+  return std::ranges::any_of(
+      in_use(colour), [&](const RelayInfo* used) { return used != nullptr && used->id == guard; });
+}
+
+const RelayInfo* GuardWatch::draw(Colour colour) {
+  const InUse used = in_use(colour);
+  const RelayInfo* drawn = used.front();
+  if (used[1] == nullptr) return drawn;
+  std::uint64_t sum = 0;
+  for (const RelayInfo* guard : used) {
+    const std::uint32_t weight = guard != nullptr ? first_weight(*guard) : 0;
+    if (random_.below(sum += weight) < weight) drawn = guard;
+  }
+  return drawn;
 }
 
 const RelayInfo* GuardWatch::standby(Colour colour,
@@ -109,6 +145,7 @@ bool GuardWatch::stood_in_for(const NodeId& guard) const {
   const RelayInfo* relay = find(guard);
   if (relay == nullptr || !relay->guard || !pinned(relay->colour).contains(guard)) return true;
   if (failed(guard)) return !none_answers(relay->colour);
+  if (is_passed_over(guard)) return current(relay->colour) != relay;
   // A host pings its guard all the time, and a mark may be wrong.
   return spread_() > 0s && health_.contains(guard) && !relay->up() &&
          current(relay->colour) != relay;
@@ -190,17 +227,26 @@ void GuardWatch::set_cut_off(const NodeId& guard, bool cut_off) {
   on_changed();
 }
 
+void GuardWatch::pass_over(const NodeId& guard, Duration length) {
+  passed_over_.try_emplace(guard, scheduler_).first->second.start(length, [this, guard] {
+    passed_over_.erase(guard);
+    on_changed();
+  });
+  on_changed();
+}
+
 Duration GuardWatch::longest_pause() const { return std::max(spread_(), kLongestWantedPause); }
 
 // After its own outage a node would otherwise dial all its standbys too, just when its line is
 // fullest. One that is forgotten is tried again before it takes over.
 bool GuardWatch::is_spared(const RelayInfo& guard) const {
   if (!health_.contains(guard.id) || none_answers(guard.colour)) return false;
-  const RelayInfo& in_use = *current(guard.colour);
+  const RelayInfo& first = *current(guard.colour);
+  if (capacity_ > 0 && first_weight(first) < capacity_) return false;
   const auto place = [&](const NodeId& id) {
     return std::ranges::find(pinned(guard.colour).pins, id, &PinnedRelays::Pin::id);
   };
-  return in_use.up() && place(in_use.id) < place(guard.id);
+  return first.up() && place(first.id) < place(guard.id);
 }
 
 void GuardWatch::probe(const NodeId& guard) {
@@ -217,14 +263,16 @@ void GuardWatch::probe(const NodeId& guard) {
   const Duration usual = round_trip ? 500ms + 4 * *round_trip : 2s;
   health.timer.start(
       usual + std::min(idle_spread(*roster_.current()) / kGracesInSpread, kLongestGrace),
-      [this, &health, colour] {
-        health.overdue = !health.failed;
+      [this, &health, colour, guard] {
+        health.overdue = !health.failed && !is_behind_queue(guard);
         if (health.overdue) try_standby(colour);
       });
   links_.probe(peer_of(*relay), lifetime_.guard([this, guard, colour, &health](bool alive) {
+    const bool had_failed = health.failed;
     set_failed(health, !alive);
     if (alive) {
       health_.erase(guard);
+      if (had_failed) on_returned(guard);
       return outrun(colour);
     }
     health.probing = health.overdue = false;
@@ -237,6 +285,11 @@ void GuardWatch::probe(const NodeId& guard) {
         random_.between(health.pause / 2, health.pause) + draw_rest(colour).value_or(0s),
         [this, guard] { probe(guard); });
   }));
+}
+
+bool GuardWatch::is_behind_queue(const NodeId& guard) const {
+  const auto found = queued_until_.find(guard);
+  return found != queued_until_.end() && scheduler_.now() < found->second;
 }
 
 bool GuardWatch::any_overdue(Colour colour) const {
@@ -257,7 +310,8 @@ void GuardWatch::try_standby(Colour colour) {
 void GuardWatch::outrun(Colour colour) {
   for (const auto& pin : pinned(colour).pins) {
     const auto found = health_.find(pin.id);
-    if (found != health_.end() && found->second.overdue) set_failed(found->second, true);
+    if (found != health_.end() && found->second.overdue && !is_behind_queue(pin.id))
+      set_failed(found->second, true);
   }
 }
 

@@ -27,6 +27,14 @@ class GuardWatch {
 
   // While none answers, the first. Null if the roster lists none of them.
   const RelayInfo* current(Colour colour) const;
+  // For a host: it uses further guards beside that one, until their weights add up to this rate.
+  void set_capacity(std::uint32_t capacity) { capacity_ = capacity; }
+  // The current one and those, followed by nulls.
+  using InUse = std::array<const RelayInfo*, Pins::kGuards>;
+  InUse in_use(Colour colour) const;
+  bool is_in_use(Colour colour, const NodeId& guard) const;
+  // One of them, by weight.
+  const RelayInfo* draw(Colour colour);
   // The best that has not failed and passes `accept`, or null.
   const RelayInfo* standby(Colour colour, const std::function<bool(const NodeId&)>& accept) const;
   bool none_answers(Colour colour) const;
@@ -58,10 +66,19 @@ class GuardWatch {
   // It answers, but reaches no vanguard. It counts as failed until this is taken back.
   void set_cut_off(const NodeId& guard, bool cut_off);
   bool is_cut_off(const NodeId& guard) const { return cut_off_.contains(guard); }
+  // Its link has a queue, behind which TCP can stall. For that long, only the link's end fails it.
+  void expect_silence(const NodeId& guard, Duration length) {
+    queued_until_[guard] = scheduler_.now() + length;
+  }
+  // For that long, any other that is up and answers is better.
+  void pass_over(const NodeId& guard, Duration length);
+  bool is_passed_over(const NodeId& guard) const { return passed_over_.contains(guard); }
   // The longest pause between tries of a pin that has failed.
   Duration longest_pause() const;
 
   Callback<> on_changed;
+  // One that had failed answers again.
+  Callback<const NodeId&> on_returned;
 
  private:
   struct Health {
@@ -83,7 +100,9 @@ class GuardWatch {
   bool failed(const NodeId& guard) const;
   template <class Silent>
   const RelayInfo* best(Colour colour, const Silent& silent) const;
+  std::uint32_t first_weight(const RelayInfo& guard) const;
   bool is_idle(Colour colour) const;
+  bool is_behind_queue(const NodeId& guard) const;
   bool any_overdue(Colour colour) const;
   bool is_spared(const RelayInfo& guard) const;
   void rest_if_unlinked();
@@ -105,6 +124,10 @@ class GuardWatch {
   // Only guards that are being probed or have failed.
   std::map<NodeId, Health> health_;
   std::set<NodeId> cut_off_;
+  std::map<NodeId, Time> queued_until_;
+  std::map<NodeId, Timer> passed_over_;
+  std::uint32_t capacity_ = 0;
+  mutable std::map<NodeId, std::uint32_t> first_weights_;
   std::array<Rest, 2> rests_;
   Timer first_dial_{scheduler_};
   Lifetime lifetime_;

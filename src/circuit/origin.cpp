@@ -12,6 +12,7 @@
 #include "circuit/reach.h"
 #include "circuit/stem_courier.h"
 #include "crypto/address.h"
+#include "roster/classes.h"
 #include "roster/format1.h"
 #include "roster/rulings.h"
 #include "wire/stored.h"
@@ -86,15 +87,19 @@ Origin::Origin(Loop& loop, Options options)
   settled_->follow(roster_.chain(), roster_.now());
   const auto review_soon = [this] { loop_.defer(lifetime_.guard([this] { review(); })); };
   const bool host = options_.kind == Kind::kHost;
+  guards_.set_capacity(options_.capacity);
   for (const Colour colour : kColours) add_pool(colour, host ? 6 : 3);
   for (const Colour colour : kColours) {
     seclusions_.emplace_back(loop, random_, seclusion_of(options_.kind));
     CircuitContext& context = of_colour(contexts_, colour);
     context.yields = !host;
+    if (host) slow_guards_.emplace_back(context, colour, guards_);
     context.solvers = std::bind_front(&Origin::pass_solvers, this, colour);
     context.entrance = guards_.uses_bridges() ? 1 : 0;
     context.on_terms = [this, colour] { of_colour(stems_, colour).resume(); };
-    context.on_guard_suspected = [this, &context](const NodeId& guard) {
+    context.on_guard_suspected = [this, &context, colour, host](const NodeId& guard) {
+      const auto trunk = host ? of_colour(trunks_, colour).find(guard) : nullptr;
+      if (trunk) of_colour(slow_guards_, colour).overdue(guard, trunk->owed_for());
       const Duration quiet = links_.quiet_for(guard).value_or(Duration::max());
       if (context.pace.lag() == 0s || quiet >= kQuietBehindQueue) guards_.check(guard);
     };
@@ -106,7 +111,8 @@ Origin::Origin(Loop& loop, Options options)
     context.on_guard_rejected = std::bind_front(&VanguardWatch::ask_all, &watch);
     watch.on_changed = review_soon;
     if (host) watch.keep_heartbeat();
-    context.on_guard_timed = [this, colour, host](const NodeId& /*guard*/, Duration elapsed) {
+    context.on_guard_timed = [this, colour, host](const NodeId& guard, Duration elapsed) {
+      if (host) of_colour(slow_guards_, colour).timed(guard, elapsed);
       // After its own outage, a client's roster may be too old to wait out a pause of minutes.
       if (!host) feeds_.end_pause(colour);
       on_guard_timed(colour, elapsed);
@@ -116,6 +122,9 @@ Origin::Origin(Loop& loop, Options options)
     };
   }
   guards_.on_changed = review_soon;
+  guards_.on_returned = [this](const NodeId& guard) {
+    for (SlowGuardWatch& watch : slow_guards_) watch.returned(guard);
+  };
   feeds_.on_answer = [this] { check_ready(); };
   subscription_ = roster_.subscribe([this] { review(); });
   review_soon();
@@ -174,7 +183,7 @@ std::shared_ptr<Trunk> Origin::guard_trunk(Colour colour) {
 }
 
 Stem Origin::build(Colour colour) {
-  const RelayInfo* guard = guards_.current(colour);
+  const RelayInfo* guard = guards_.draw(colour);
   if (guard == nullptr) return {};
   CircuitContext& context = of_colour(contexts_, colour);
   const PathPicker picker{.roster = *roster_.current(),
@@ -209,9 +218,8 @@ Stem Origin::build(Colour colour) {
 }
 
 bool Origin::are_pins_sound(Colour colour, const std::vector<NodeId>& path) const {
-  const RelayInfo* guard = guards_.current(colour);
   const RelayInfo* vanguard = roster_->find(path[1]);
-  return guard != nullptr && guard->id == path[0] && pins_.vanguards.contains(path[1]) &&
+  return guards_.is_in_use(colour, path[0]) && pins_.vanguards.contains(path[1]) &&
          vanguard != nullptr && usable(*vanguard, Purpose::kGuard) &&
          !of_colour(vanguards_, colour).is_avoided({path[0], path[1]});
 }
@@ -228,7 +236,8 @@ Pins::Needs Origin::needs() const {
   return {options_.pin_third_hop,
           reach.may_dial,
           reach.can_dial,
-          {seclusions_.front().over(), seclusions_.back().over()}};
+          {seclusions_.front().over(), seclusions_.back().over()},
+          options_.capacity > kLeastGuardWeight};
 }
 
 void Origin::review() {
@@ -355,7 +364,9 @@ void Origin::beat(Colour colour) {
 
 void Origin::check_quiet_guards(Colour colour, Duration quiet) {
   std::set<NodeId> watched;
-  if (const RelayInfo* guard = guards_.current(colour)) watched.insert(guard->id);
+  for (const RelayInfo* guard : guards_.in_use(colour)) {
+    if (guard != nullptr) watched.insert(guard->id);
+  }
   // A standby keeps the points that it took on, even after the first guard is back.
   for (const Circuit* circuit : of_colour(contexts_, colour).followers)
     watched.insert(circuit->path()[0]);
@@ -490,8 +501,9 @@ std::unique_ptr<Circuit> Origin::connect(Colour colour, const NodeId& last, wire
 }
 
 bool Origin::strained(Colour colour) const {
-  const RelayInfo* guard = guards_.current(colour);
-  return guard != nullptr && of_colour(contexts_, colour).strain.behind(guard->id, loop_.now());
+  return std::ranges::any_of(guards_.in_use(colour), [&](const RelayInfo* guard) {
+    return guard != nullptr && of_colour(contexts_, colour).strain.behind(guard->id, loop_.now());
+  });
 }
 
 bool Origin::overloaded(Colour colour) const {

@@ -4,6 +4,7 @@
 #include "base/json.h"
 #include "circuit/courier.h"
 #include "circuit/guard_feeds.h"
+#include "circuit/slow_guard_watch.h"
 #include "circuit/stem_pool.h"
 #include "circuit/unfit_record.h"
 #include "circuit/vanguard_watch.h"
@@ -26,6 +27,8 @@ class Origin {
     std::optional<Endpoint> source;
     // Hosts at high risk: pin the third hop too, and add one more after it.
     bool pin_third_hop = false;
+    // What a host's guards of each colour should be able to carry, in kB/s. At 0 it uses one.
+    std::uint32_t capacity = 0;
     // Threads for handshakes, besides the loop's.
     std::size_t threads = 0;
     // See RosterView.
@@ -194,6 +197,8 @@ class Origin {
   std::array<CircuitContext, 2> contexts_;
   std::array<SharedTrunks, 2> trunks_{SharedTrunks(contexts_[0]), SharedTrunks(contexts_[1])};
   std::list<VanguardWatch> vanguards_;
+  // For hosts.
+  std::list<SlowGuardWatch> slow_guards_;
   std::list<StemPool> stems_;
   GuardFeeds feeds_;
   // For each colour, since one's guards may have a route while the other's have none.

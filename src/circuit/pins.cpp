@@ -116,9 +116,17 @@ bool PinnedRelays::update(const Roster& roster, Random& random, const Rules& rul
                                   }) &&
              rules.in_reach(relay) && rules.may_draw(relay);
     };
-    const RelayInfo* relay = roster.pick(random, Purpose::kGuard, [&](const RelayInfo& candidate) {
-      return is_new(candidate) && !(rules.spare && rules.spare(candidate));
-    });
+    const auto pick_from = [&](std::uint32_t least_weight) {
+      return roster.pick(random, Purpose::kGuard, [&](const RelayInfo& candidate) {
+        return candidate.weight >= least_weight && is_new(candidate) &&
+               !(rules.spare && rules.spare(candidate));
+      });
+    };
+    // A smaller tier would be cheaper for an attacker to fill, and would say more of the guard.
+    const auto is_fit = [&](const RelayInfo& it) { return it.guard && rules.fits(it); };
+    const RelayInfo* relay =
+        rules.fast ? pick_from(median_weight(roster.state(), is_fit)) : nullptr;
+    if (relay == nullptr) relay = pick_from(0);
     if (relay == nullptr) relay = roster.pick(random, Purpose::kGuard, is_new);
     if (relay == nullptr) return false;
     const Duration life = random.between(rules.shortest_life, rules.longest_life);
@@ -190,7 +198,8 @@ bool Pins::update(const Roster& roster, Random& random, const Needs& needs) {
     const auto index = static_cast<std::size_t>(colour);
     const Roster::Filter& in_reach = needs.given_up.at(index) ? needs.can_dial : needs.may_dial;
     changed |= guards.at(index).update(
-        roster, random, {3, 1, days(90), days(120), fits, spare, in_reach, needs.can_dial});
+        roster, random,
+        {kGuards, 1, days(90), days(120), fits, spare, in_reach, needs.can_dial, needs.fast});
   }
   const auto any = [](const RelayInfo& /*relay*/) { return true; };
   // No path could use one relay in two places.
@@ -205,9 +214,9 @@ bool Pins::update(const Roster& roster, Random& random, const Needs& needs) {
   };
   const auto refill = [&](PinnedRelays& list, std::size_t count, std::size_t least, hours shortest,
                           hours longest) {
-    changed |=
-        list.update(roster, random,
-                    {count, least, shortest, longest, any, is_pinned, any, std::cref(may_show)});
+    changed |= list.update(
+        roster, random,
+        {count, least, shortest, longest, any, is_pinned, any, std::cref(may_show), needs.fast});
   };
   // Each earlier hop may rule one out. Which one it does must not count, or a draw would point at
   // the guard. Behind a third hop, the way to a vanguard is mostly to be drawn as one, so draws are

@@ -29,6 +29,8 @@ struct PinnedRelays {
     // back.
     Roster::Filter in_reach = [](const RelayInfo& /*relay*/) { return true; };
     Roster::Filter may_draw = [](const RelayInfo& /*relay*/) { return true; };
+    // New pins come from the faster relays that hold half of the weight of all that fit.
+    bool fast = false;
   };
 
   // A relay that is not up may be replaced this often, with this many replacements saved up. The
@@ -52,6 +54,8 @@ struct PinnedRelays {
 // hidden half, and later pins from the shown one.
 struct Pins {
   static constexpr std::string_view kFormat = "guards 3";
+  // Of each colour.
+  static constexpr std::size_t kGuards = 3;
   struct Needs {
     // A third hop is pinned, and vanguards last longer.
     bool third_hop = false;
@@ -62,6 +66,8 @@ struct Pins {
     // For each colour, whether its guards have failed for a whole Seclusion. Until then a missing
     // route is an outage like any other, and adds no guard.
     std::array<bool, 2> given_up{};
+    // More than any pinnable relay is sure to carry: see Rules.
+    bool fast = false;
   };
 
   // A roster that is older than the one behind the last change says nothing.

@@ -35,6 +35,10 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
   // echo to learn that: now, or with a share of the forks.
   void measure();
   void measure_with_forks() { measured_ = true; }
+  // How long the oldest echo has been unanswered.
+  Duration owed_for() const {
+    return echoes_.empty() ? 0s : context_.loop.now() - echoes_.front().sent;
+  }
 
   // Once it is ready.
   Purse& purse() { return purse_.value(); }

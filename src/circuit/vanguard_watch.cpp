@@ -229,9 +229,7 @@ void VanguardWatch::rest(const PinPair& pair) {
   }
   probe.pause = std::clamp(2 * probe.pause, kFirstPause, guards_.longest_pause());
   probe.timer.start(context_.random.between(probe.pause / 2, probe.pause), [this, pair] {
-    const RelayInfo* in_use = guards_.current(colour_);
-    const bool matters =
-        guards_.is_cut_off(pair.first) || (in_use != nullptr && in_use->id == pair.first);
+    const bool matters = guards_.is_cut_off(pair.first) || guards_.is_in_use(colour_, pair.first);
     matters ? ask(pair) : forget(pair);
   });
 }

@@ -155,6 +155,9 @@ int serve(const Arguments& arguments) {
   Host::Options options;
   const AccessSettings settings = read_access(arguments);
   options.pin_third_hop = arguments.flag("pin-third-hop");
+  if (const Setting* capacity = arguments.find("capacity")) {
+    options.capacity = std::min<std::uint64_t>(capacity->rate() / 1000, UINT32_MAX);
+  }
   options.points_at_seats = !arguments.flag("separate-hello");
   const std::size_t loops = read_loops(arguments, settings);
   options.threads = read_threads(arguments, loops) - 1;
@@ -251,6 +254,7 @@ Command serve_command() {
            {"separate-hello", "",
             "Keep no introduction points at directories; =false is quicker, but shows them more",
             Option::kSwitch, "true"},
+           {"capacity", "RATE", "What its guards should be able to carry, such as 200Mbit/s"},
            {"pin-third-hop", "", "Make circuits a hop longer, and the guard harder to discover",
             Option::kSwitch}},
       .run = serve};

@@ -60,6 +60,7 @@ class Link final : public Flight::Member, public std::enable_shared_from_this<Li
   void list_holders(std::vector<Holder>& holders);
   bool unused() const { return channels_.empty() && probes_.empty(); }
   Time last_heard() const { return last_heard_; }
+  std::uint64_t carried() const { return carried_; }
 
  private:
   friend class Channel;
@@ -158,6 +159,7 @@ class Link final : public Flight::Member, public std::enable_shared_from_this<Li
 
   Timer silence_;
   Time last_heard_;
+  std::uint64_t carried_ = 0;
   Time asked_at_;
   Time pinged_at_;
   // Of a ping that samples the lag.

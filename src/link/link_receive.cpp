@@ -25,6 +25,7 @@ void Link::read() {
   bool first = true;
   const bool fine = stream_->read(links_.scratch(), [&](MutableBytes cells) {
     links_.traffic_.received += cells.size();
+    carried_ += cells.size() / kCellSize;
     if (std::exchange(first, false)) {
       heard();
       // Talking does not make what a peer leaves unread any younger.
@@ -134,6 +135,7 @@ bool Link::receive_notice(Notice notice) {
   }
   if (notice.cells > Window::kMost - channel->credit_) return false;
   channel->credit_ += notice.cells;
+  carried_ += notice.cells;
   join_lane(*channel);
   return true;
 }

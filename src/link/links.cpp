@@ -162,6 +162,11 @@ void Links::time_answer(const NodeId& id, Duration taken) {
   if (Link* link = established_link(id)) link->time_answer(taken);
 }
 
+std::uint64_t Links::carried(const NodeId& id) const {
+  const Link* link = established_link(id);
+  return link != nullptr ? link->carried() : 0;
+}
+
 std::optional<Duration> Links::quiet_for(const NodeId& id) const {
   const Link* link = established_link(id);
   return link != nullptr ? std::optional(loop_.now() - link->last_heard()) : std::nullopt;

@@ -99,6 +99,8 @@ class Links {
   void time_answer(const NodeId& id, Duration taken);
   // How long ago anything came from a peer, if there is an open link to it.
   std::optional<Duration> quiet_for(const NodeId& id) const;
+  // The cells that a peer has sent on its open link, and those for which it has given credit.
+  std::uint64_t carried(const NodeId& id) const;
 
   // See Lag, or the wait for the window if that is longer; 0 while most cells are bulk. It is
   // measured only while somebody keeps asking.

@@ -60,6 +60,7 @@ Host::Host(Loop& loop, const Options& options)
                      .state = options.state,
                      .source = options.source,
                      .pin_third_hop = options.pin_third_hop,
+                     .capacity = options.capacity,
                      .threads = options.threads,
                      .route = options.route,
                      .new_addresses = options.new_addresses,

@@ -17,7 +17,8 @@ class Host {
     Path state;
     std::optional<Endpoint> source;
     bool pin_third_hop = false;
-    // See Origin::Options.
+    // For both, see Origin::Options.
+    std::uint32_t capacity = 0;
     bool new_addresses = false;
     // For handshakes, besides the loop's.
     std::size_t threads = 0;

@@ -66,6 +66,11 @@ std::optional<NodeId> OriginNetwork::pick(const std::vector<NodeId>& taken) {
   return picked != nullptr ? std::optional(picked->id) : std::nullopt;
 }
 
+std::uint32_t OriginNetwork::weight(const NodeId& relay) const {
+  const RelayInfo* listed = origin_.settled().find(relay);
+  return listed != nullptr ? listed->weight : 0;
+}
+
 std::unique_ptr<PointCircuit> OriginNetwork::dial(const NodeId& relay) {
   // A point may outlast its relay's bar: at a seat, retired or frozen.
   if (is_banned(origin_.settled(), relay)) return std::make_unique<RefusedCircuit>(origin_.loop());

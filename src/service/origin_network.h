@@ -15,6 +15,7 @@ class OriginNetwork final : public PointNetwork {
   bool can_dial() override { return origin_.can_spare_stem(colour_); }
   std::optional<NodeId> pick(const std::vector<NodeId>& taken) override;
   bool is_up(const NodeId& relay) const override { return origin_.settled().up(relay); }
+  std::uint32_t weight(const NodeId& relay) const override;
   std::unique_ptr<PointCircuit> dial(const NodeId& relay) override;
 
  private:

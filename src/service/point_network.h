@@ -36,6 +36,8 @@ class PointNetwork {
   virtual std::optional<NodeId> pick(const std::vector<NodeId>& taken) = 0;
   // Whether the roster has it, and does not mark it down.
   virtual bool is_up(const NodeId& relay) const = 0;
+  // In kB/s, and 0 if it is not listed.
+  virtual std::uint32_t weight(const NodeId& relay) const = 0;
   virtual std::unique_ptr<PointCircuit> dial(const NodeId& relay) = 0;
 };
 

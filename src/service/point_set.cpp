@@ -26,8 +26,13 @@ constexpr Duration kLongestBare = 10s;
 // Introductions a second, from which on a missing point would hold up many visitors.
 constexpr double kPopular = 0.1;
 
-// A point is added for each kLoadedFor of load, and they are given up after kCalmFor without.
+// Introductions a second that one point should have at most, and the kB/s of its relay's weight for
+// each. One takes about 3 kB. The rest is for a crowd that grows while a descriptor is published.
 constexpr double kLoadedRate = 300;
+constexpr double kWeightForEach = 16;
+constexpr double kLeastLoadedRate = 10;
+// A point is also added for each kLoadedFor in which the host is full. All that were added are
+// given up after kCalmFor without load.
 constexpr Duration kLoadedFor = 5s;
 constexpr Duration kCalmFor = 30min;
 
@@ -267,13 +272,17 @@ void PointSet::weigh_load(std::size_t introductions, const Point& point) {
   };
   if (std::ranges::any_of(points_, needs_care)) review_soon();
 
-  const double rate_for_each = arrivals_.per_second(now) / static_cast<double>(wanted_);
-  if (rate_for_each < kLoadedRate && !point.pressed()) return;
+  // Visitors spread evenly, so the slowest point sets the number.
+  const double room = std::clamp(context_.network.weight(point.relay()) / kWeightForEach,
+                                 kLeastLoadedRate, kLoadedRate);
+  auto needed = static_cast<std::size_t>(arrivals_.per_second(now) / room) + 1;
+  if (needed <= kUsualPoints && !point.pressed()) return;
   if (now - load_seen_ > kLoadedFor) load_began_ = now;
   load_seen_ = now;
-  if (now - load_began_ < kLoadedFor || wanted_ >= most_) return;
+  if (point.pressed() && now - load_began_ >= kLoadedFor) needed = std::max(needed, wanted_ + 1);
+  if (wanted_ >= std::min(needed, most_)) return;
   load_began_ = now;
-  ++wanted_;
+  wanted_ = std::min(needed, most_);
   review_soon();
 }
 

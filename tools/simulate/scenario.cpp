@@ -138,6 +138,7 @@ class Reading {
                  "relays_share_roster",
                  "clients_per_process",
                  "host_threads",
+                 "host_mbit",
                  "wrong_clocks",
                  "copies",
                  "precedence",
@@ -172,6 +173,7 @@ class Reading {
         .relays_share_roster = table.flag("relays_share_roster").value_or(false),
         .clients_per_process = count(table, "clients_per_process", 1, 4000),
         .host_threads = count(table, "host_threads", 1, 1, 64),
+        .host_mbit = number(table, "host_mbit", 0.001, 1e6).value_or(0),
         .wrong_clocks = number(table, "wrong_clocks", 0, 1).value_or(0.2),
         .copies = copies,
         .precedence = static_cast<Precedence>(

@@ -24,6 +24,7 @@ struct MachineGroup {
   bool relays_share_roster = false;
   std::size_t clients_per_process = 4000;
   std::size_t host_threads = 1;
+  double host_mbit = 0;
   double wrong_clocks = 0.2;
   // The place of the group whose services each of these hosts runs too.
   std::optional<std::size_t> copies;

@@ -81,6 +81,8 @@ class HostProgram final : public Program {
         listener_(loop_, site_, [this](auto socket) { accept(std::move(socket)); }),
         host_(loop_, {.network = cast.network,
                       .state = kState,
+                      .capacity = static_cast<std::uint32_t>(
+                          cast.scenario.machines[member.group].host_mbit * 1e3 / 8),
                       .threads = cast.scenario.machines[member.group].host_threads - 1,
                       .points_at_seats = cast.scenario.hello_in_lookup}),
         gap_(std::max(cast.ramp_end - loop_.now(), 0ns) / member.services.size()) {

@@ -57,6 +57,20 @@ class PathTest : public testing::Test {
   Pins::Needs needs_{.third_hop = true};
 };
 
+TEST_F(PathTest, AFastHostKeepsItsPinsAndDrawsNewOnesFromTheFasterHalfOfTheWeight) {
+  for (std::size_t i = 0; i < state_.relays.size(); ++i) state_.relays[i].weight = i < 36 ? 8 : 9;
+  const std::vector<NodeId> before = amber_ids();
+  needs_ = {.fast = true};
+  update(kStart + 1min);
+  EXPECT_EQ(amber_ids(), before);
+  for (int host = 0; host < 20; ++host) {
+    pins_ = {};
+    update(kStart);
+    EXPECT_EQ(relay(amber()[0].id).weight, 9);
+    EXPECT_EQ(relay(pins_.vanguards.pins[0].id).weight, 9);
+  }
+}
+
 TEST_F(PathTest, PathsAreFullLengthWithUnrelatedPinsAndAVisibleEnd) {
   const Roster roster(state_);
   const RelayInfo& guard = *roster.find(amber()[0].id);

@@ -347,6 +347,16 @@ TEST_F(PointSetTest, AddsPointsUnderLoadAndGivesThemUpLater) {
   EXPECT_EQ(service_.points.listed().size(), 3U);
 }
 
+TEST_F(PointSetTest, AddsPointsAtOnceIfTheirRelaysAreSlow) {
+  world_.clock.advance(1s);
+  world_.offer(service_, tally_, {}, 200, 20s);
+  world_.clock.advance(10s);
+  EXPECT_EQ(working(), 3U);
+  world_.relay_weight = 400;
+  world_.clock.advance(2s);
+  EXPECT_EQ(working(), kSmallPoints);
+}
+
 TEST(ReplayMemory, ForgetsNothingAndRefusesWhenFull) {
   ReplayMemory memory(3000);
   const auto digest = [](int number) { return hash("test", {bytes_of(std::to_string(number))}); };

@@ -77,6 +77,8 @@ class World final : public PointNetwork {
   bool can_dial() override { return !circuits_scarce; }
   bool online() const override { return host_online; }
   std::optional<NodeId> pick(const std::vector<NodeId>& taken) override;
+  std::uint32_t relay_weight = 12'500;
+  std::uint32_t weight(const NodeId& /*relay*/) const override { return relay_weight; }
   bool is_up(const NodeId& relay) const override { return !marked_down.contains(relay); }
   std::unique_ptr<PointCircuit> dial(const NodeId& relay) override;
 

@@ -23,12 +23,14 @@ machines = [
 traffic = [{ kind = "visits", rate = 6, sizes = [1], weights = [1] }]
 )";
 
-// A late pong moves most hosts that can dial a standby.
 enum class Standbys { kInReach, kOutOfReach };
 
 // The report's group of all visits.
-Json visits_behind(double kilobytes_a_second, Standbys standbys, std::uint64_t seed) {
-  Cast cast(Scenario::parse(kScenario, "slow guard"), seed);
+Json visits_behind(double kilobytes_a_second, Standbys standbys, std::uint64_t seed,
+                   std::size_t clients = 200) {
+  Scenario scenario = Scenario::parse(kScenario, "slow guard");
+  scenario.machines.back().clients = clients;
+  Cast cast(scenario, seed);
   const Director director(cast, false);
   cast.fabric.run_until(cast.zero);
   const Cast::Service& service = cast.services.at(0);
@@ -56,8 +58,14 @@ void expect_served_or_busy(const Json& visits) {
   EXPECT_EQ(served + count(visits, "busy"), visits["started"]) << visits;
 }
 
-TEST(SlowGuard, AHostThatHasStandbysServesOrIsBusy) {
-  expect_served_or_busy(visits_behind(20, Standbys::kInReach, 1));
+TEST(SlowGuard, AHostThatHasStandbysServesEveryVisit) {
+  // Among many clients the guard falls silent at times. Among few it is only late.
+  for (const std::size_t clients : {10, 200}) {
+    for (const std::uint64_t seed : {1, 5}) {
+      const Json visits = visits_behind(20, Standbys::kInReach, seed, clients);
+      EXPECT_EQ(visits["served"], visits["started"]) << clients << " " << seed << " " << visits;
+    }
+  }
 }
 
 TEST(SlowGuard, AHostThatStaysWithItServesOrIsBusy) {

@@ -1,0 +1,129 @@
+#include "circuit/slow_guard_watch.h"
+
+#include "base/backoff.h"
+#include "base/log.h"
+#include "feed/follower.h"
+
+namespace lh {
+namespace {
+
+// In cells a second. The floor is a tenth of what a relay needs to become pinnable, and the least
+// load fills no line that a host can work on.
+constexpr double kFloor = 100;
+constexpr double kLeastLoad = 20;
+constexpr Duration kLate = 500ms;
+constexpr Duration kSlowFor = 1s;
+// Samples that are further apart are no run.
+constexpr Duration kLongestGap = 10s;
+constexpr Duration kQueueLasts = 20s;
+// A standby that is any later may be behind the same queue: this host's, or the whole network's.
+constexpr Duration kPrompt = 150ms;
+// For TCP's slow start.
+constexpr int kRoundTripsInBurst = 4;
+constexpr Duration kTrialGap = 10s;
+// One that carries introduction circuits passes on a vanguard's pulse more often than this.
+constexpr Duration kStandbyHeard = 3s;
+constexpr Duration kFirstHold = 30s;
+constexpr Duration kLongestHold = 10min;
+
+}  // namespace
+
+bool SlowGuardWatch::is_late(const NodeId& guard, Duration taken) const {
+  return taken > context_.links.quickest(guard).value_or(taken) + kLate;
+}
+
+void SlowGuardWatch::timed(const NodeId& guard, Duration taken) {
+  const bool late = is_late(guard, taken);
+  if (sample(guard, late) >= kLeastLoad && late) guards_.expect_silence(guard, kQueueLasts);
+}
+
+void SlowGuardWatch::overdue(const NodeId& guard, Duration owed) {
+  if (!is_late(guard, owed)) return;
+  // If other cells still come, the answer is in a queue.
+  const bool speaks = context_.links.quiet_for(guard) < kLate / 2;
+  speaks ? timed(guard, owed) : void(sample(guard, true));
+}
+
+// Returns the cells a second that it has lately carried, both ways together.
+double SlowGuardWatch::sample(const NodeId& guard, bool late) {
+  const Time now = context_.loop.now();
+  Record& record = records_[guard];
+  const Duration gap = now - std::exchange(record.sampled, now);
+  const std::uint64_t before = std::exchange(record.carried, context_.links.carried(guard));
+  // A new link counts from 0.
+  const auto cells = static_cast<double>(record.carried - (before <= record.carried ? before : 0));
+  record.cells.count(now, cells * in_seconds(kRateMemory) / in_seconds(std::max(gap, kRateMemory)));
+  const double rate = record.cells.per_second(now);
+
+  if (!late || rate >= kFloor) {
+    record.slow_since.reset();
+  } else if (!record.slow_since || gap > kLongestGap) {
+    record.slow_since = now;
+  } else if (record.outdone > *record.slow_since) {
+    // Until then, a late answer may have waited in this host.
+    if (now < record.outdone + kLate) return rate;
+    record.outdone = {};
+    if (standby_for(guard) == nullptr) return rate;
+    log::info("a guard carries too little, so a standby takes its place for a while");
+    hold_down(guard);
+  } else if (now >= *record.slow_since + kSlowFor && !trial_gap_.running()) {
+    try_standby(guard);
+  }
+  return rate;
+}
+
+const RelayInfo* SlowGuardWatch::standby_for(const NodeId& guard) const {
+  if (!guards_.is_in_use(colour_, guard) || guards_.is_passed_over(guard)) return nullptr;
+  return guards_.standby(
+      colour_, [&](const NodeId& id) { return id != guard && !guards_.is_passed_over(id); });
+}
+
+// A ping first, so that a congested network is spared the burst. The time of a dial says little, so
+// a standby that had no link is pinged twice.
+void SlowGuardWatch::try_standby(const NodeId& guard) {
+  const RelayInfo* standby = standby_for(guard);
+  if (standby == nullptr) return;
+  trial_gap_.start(kTrialGap, [this] { trial_.reset(); });
+  const auto round_trip = context_.links.quickest(standby->id);
+  const auto answered = [=, this, relay = *standby, asked = context_.loop.now()](bool alive) {
+    if (!alive || !records_.at(guard).slow_since) return;
+    if (!round_trip) return try_standby(guard);
+    if (context_.loop.now() - asked > std::min(*round_trip + kPrompt, kLate)) return;
+    send_burst(guard, relay, kRoundTripsInBurst * *round_trip + kPrompt);
+  };
+  context_.links.probe(peer_of(*standby), lifetime_.guard(answered));
+}
+
+void SlowGuardWatch::send_burst(const NodeId& guard, const RelayInfo& standby, Duration limit) {
+  trial_ = std::make_unique<Circuit>(context_, peer_of(standby));
+  trial_->on_reply = [this, guard, limit](ByteSpan /*reply*/) {
+    echoes_owed_ = static_cast<int>(kFloor * in_seconds(limit));
+    for (int sent = 0; sent < echoes_owed_; ++sent) trial_->send({});
+    trial_->on_message = [this, guard, due = context_.loop.now() + limit](ByteSpan /*echo*/) {
+      const Time now = context_.loop.now();
+      if (--echoes_owed_ == 0 && now <= due) records_.at(guard).outdone = now;
+    };
+  };
+  trial_->extend(standby.id, standby.handshake_key, wire::KeepTrunk{});
+}
+
+// A slow guard answers as soon as it has been left, and each move costs all introduction circuits.
+void SlowGuardWatch::returned(const NodeId& guard) {
+  const RelayInfo* standby = standby_for(guard);
+  if (standby != nullptr &&
+      context_.links.quiet_for(standby->id).value_or(Duration::max()) < kStandbyHeard) {
+    hold_down(guard);
+  }
+}
+
+void SlowGuardWatch::hold_down(const NodeId& guard) {
+  const Time now = context_.loop.now();
+  Record& record = records_[guard];
+  if (now > record.held_until + kLongestHold) record.holds = 0;
+  const Duration most = doubled(kFirstHold, record.holds++, kLongestHold);
+  const Duration length = context_.random.between(most / 2, most);
+  record.held_until = now + length;
+  guards_.pass_over(guard, length);
+}
+
+}  // namespace lh
