@@ -15,6 +15,8 @@ constexpr Duration kLongestIdle = 3min;
 // A client whose guard is dead waits seconds for it, until the other guard tells of the mark. That
 // shows in the p99 of visits once one relay in a hundred is lost, and is then worth a cell.
 constexpr std::size_t kRelaysForEachLost = 100;
+// Past this, the repairs add half to the packets of the network, and the telling would fill it.
+constexpr std::size_t kRelaysForEachInWideLoss = 20;
 constexpr std::size_t kFewestLost = 3;
 constexpr auto kLostTogether = 10s;
 // Late enough for the rest of the marks, and spread out to spare the lines.
@@ -25,8 +27,10 @@ constexpr Duration kTellingGap = 70ms;
 constexpr Duration kBetweenTellings = 1min;
 constexpr Duration kMostLagForTelling = 40ms;
 
+enum class Loss : std::uint8_t { kSlight, kWorthTelling, kWide };
+
 // Only relays with a role count, and by weight, or a stranger's idle relays could set the moment.
-bool has_just_lost_many(const Roster& roster) {
+Loss latest_loss(const Roster& roster) {
   std::size_t lost = 0;
   std::uint64_t lost_weight = 0;
   std::uint64_t weight = 0;
@@ -37,7 +41,8 @@ bool has_just_lost_many(const Roster& roster) {
     ++lost;
     lost_weight += relay.weight;
   }
-  return lost >= kFewestLost && lost_weight >= weight / kRelaysForEachLost;
+  if (lost < kFewestLost || lost_weight < weight / kRelaysForEachLost) return Loss::kSlight;
+  return lost_weight > weight / kRelaysForEachInWideLoss ? Loss::kWide : Loss::kWorthTelling;
 }
 
 }  // namespace
@@ -148,15 +153,17 @@ void FeedServer::send_part(Place reader) {
 
 // Behind a queue the repairs need the packets more, so the rest runs on until `due`.
 void FeedServer::tell(Place reader, Time due) {
-  reader->rest_cut_short = links_.known_lag() < kMostLagForTelling;
+  reader->rest_cut_short = !wide_loss_ && links_.known_lag() < kMostLagForTelling;
   if (reader->rest_cut_short) return answer(reader);
   reader->rest.start_at(due, [this, reader] { answer(reader); });
 }
 
 void FeedServer::roster_changed() {
   const Time now = scheduler_.now();
-  const bool tells = now >= next_telling_ && has_just_lost_many(*view_.current());
-  if (tells) next_telling_ = now + kBetweenTellings;
+  const Loss loss = latest_loss(*view_.current());
+  wide_loss_ = loss == Loss::kWide;
+  const bool tells = now >= next_telling_ && loss == Loss::kWorthTelling;
+  if (tells || wide_loss_) next_telling_ = now + kBetweenTellings;
   const Duration latest = std::max(kLatestTelling, kTellingGap * std::ssize(readers_));
   for (auto reader = readers_.begin(); reader != readers_.end(); ++reader) {
     // Those whose rest is over would otherwise all be answered at one moment.

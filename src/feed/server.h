@@ -37,6 +37,7 @@ class FeedServer {
   Random random_;
   std::list<Reader> readers_;
   Time next_telling_;
+  bool wide_loss_ = false;
   Transfers transfers_;
   RosterView::Subscription subscription_;
   Lifetime lifetime_;

@@ -89,7 +89,10 @@ void Flight::review() {
   const Round round = std::exchange(round_, {});
   const Time now = scheduler_.now();
   if (round.late > round.timely) {
-    window_ = std::max(window_ * kCut, kLeastWindow);
+    // A quiet relay uses little of its window, and only a cut of that part holds anything back.
+    const double used =
+        round.limited ? window_ : std::min(window_, static_cast<double>(flying_.size()));
+    window_ = std::max(used * kCut, kLeastWindow);
     cut_at_ = pressed_at_ = now;
   } else if (round.limited && 2 * round.late < round.timely) {
     window_ *= now < cut_at_ + kWary ? kSlowGrowth : kQuickGrowth;

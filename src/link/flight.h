@@ -15,7 +15,7 @@ class Flight {
  public:
   static constexpr double kUsualWindow = 16;
   static constexpr double kLeastWindow = 3;
-  // Short of what makes a neighbour close the link.
+  // Short of what makes a neighbour ping the link.
   static constexpr Duration kLongestHold = 4s;
   // Enough for an origin to see lag, and too little for it to leave its guard.
   static constexpr Duration kLongestGuestHold = 200ms;

@@ -8,6 +8,8 @@ namespace {
 
 // Any more often, and the pings would be a part of the queue that they measure.
 constexpr Duration kGap = 800ms;
+// Under much lag. Four samples must fit into the life of one.
+constexpr Duration kLongestGap = 2s;
 // For the few after a late one. A surge fills a line within a second.
 constexpr Duration kConfirmingGap = 150ms;
 constexpr std::size_t kAgreeing = 4;
@@ -27,7 +29,8 @@ bool Lag::draws(Time now) {
   if (asks_to_skip_ > 0) --asks_to_skip_;
   const bool calm = samples_.front().excess(now) <= kNoticeable;
   const bool unconfirmed = !calm && samples_[kAgreeing - 1].excess(now) <= kNoticeable;
-  if (now < drawn_ + (unconfirmed ? kConfirmingGap : kGap)) return false;
+  if (now < drawn_ + kConfirmingGap) return false;
+  if (!unconfirmed && now < drawn_ + std::clamp(4 * at(now), kGap, kLongestGap)) return false;
   drawn_ = now;
   bulk_lead_ /= 2;
   if (calm && asks_to_skip_ > 0) return false;

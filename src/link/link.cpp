@@ -17,9 +17,10 @@ constexpr Duration kLongestSilence = 15s;
 // Before a ping for a late answer. Any sooner, and a brief queue sets off a ping on every link.
 // Half of it counts towards the wait for the pong.
 constexpr Duration kAnswerWait = 1s;
-// Between relays the roster tells of a death. With the wait for a pong, this outlasts the peer's
-// Flight::kLongestHold.
+// Between relays, a link may be stalled after the first of these, and is pinged after both. The
+// roster tells of a death sooner, and each ping costs a full peer five acknowledgements.
 constexpr Duration kRelaysAnswerWait = 3s;
+constexpr Duration kRostersTurn = 9s;
 // How much longer than expected a link's first round trip must be to suggest a stall, and a later
 // one. Shorter delays are mostly queues, which another ping would only join.
 constexpr Duration kFirstSurprise = 200ms;
@@ -157,12 +158,12 @@ void Link::probe(std::function<void(bool)> done) {
 void Link::await_answer() {
   if (silence_.running()) return;
   const bool in_mesh = peer_ && links_.is_relay(*peer_);
-  silence_.start(std::max(in_mesh ? kRelaysAnswerWait : kAnswerWait, 3 * round_trip_) +
-                     stretched(lagging() ? 1s : 0s),
-                 [this] {
-                   stalled_ = is_held_up();
-                   ping(kAnswerWait / 2);
-                 });
+  const Duration wait = std::max(in_mesh ? kRelaysAnswerWait : kAnswerWait, 3 * round_trip_);
+  silence_.start(wait + stretched(lagging() ? 1s : 0s), [this, in_mesh] {
+    stalled_ = is_held_up();
+    if (!in_mesh) return ping(kAnswerWait / 2);
+    silence_.start(kRostersTurn, [this] { ping(); });
+  });
 }
 
 void Link::time_round_trip() {

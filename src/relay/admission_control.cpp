@@ -84,7 +84,7 @@ void AdmissionControl::await_poll() {
   tick_.start(random_.between(gap / 2, gap * 3 / 2), [this] {
     if (!rationing_ && scheduler_.now() >= alert_until_) return;
     await_poll();
-    if (rationing_ || evidence_ >= kEnoughEvidence / 2) poll_();
+    if (rationing_ || (evidence_ >= kEnoughEvidence / 2 && may_come_to_ration())) poll_();
   });
 }
 
@@ -124,6 +124,11 @@ std::size_t AdmissionControl::words_of_a_queue() const {
   return std::ranges::count_if(words_, [](const auto& word) { return word.second; });
 }
 
+// If not, the lateness is this relay's own, and more polls would only add to it.
+bool AdmissionControl::may_come_to_ration() const {
+  return 3 * words_of_a_queue() >= words_.size();
+}
+
 // By how much to cut the share for now, so that the queues drain.
 double AdmissionControl::relief() const {
   std::vector<Duration> delays;
@@ -141,7 +146,7 @@ void AdmissionControl::count(bool full) {
   const int before =
       std::exchange(evidence_, std::clamp(evidence_ + (full ? 1 : -1), 0, kEnoughEvidence));
   if (rationing_) return adjust();
-  for (int i = 0; evidence_ > before && i < kFollowUps; ++i) poll_();
+  for (int i = 0; evidence_ > before && may_come_to_ration() && i < kFollowUps; ++i) poll_();
 }
 
 // If the price was still falling, the last one may be all that is needed.

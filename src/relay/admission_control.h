@@ -32,6 +32,7 @@ class AdmissionControl {
   double relief() const;
   void note_word(const PressurePoll::Sample& sample);
   std::size_t words_of_a_queue() const;
+  bool may_come_to_ration() const;
   void count(bool full);
   void begin_rationing();
   void adjust();

@@ -303,8 +303,13 @@ TEST_F(Feed, OnlyTheLossOfManyRelaysEndsARestEarlyAndOnlyOnceAMinute) {
   EXPECT_EQ(answers, 1);
   lose(1);
   EXPECT_TRUE(run_until(loop_, [&] { return answers == 2; }));
-  lose(50);
+  lose(10);
   EXPECT_EQ(answers, 2);
+  // Nor does a loss whose repairs need the packets.
+  clock.advance(49s);
+  ASSERT_TRUE(run_until(loop_, [&] { return answers == 3; }));
+  lose(50);
+  EXPECT_EQ(answers, 3);
 }
 
 // Otherwise the follower would give its guard up before the tick came, and so on for ever.

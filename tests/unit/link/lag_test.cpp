@@ -49,6 +49,7 @@ TEST(Lag, ALatePongBringsThreeQuickPingsAndNoMore) {
   };
   EXPECT_EQ(pings_in_ten_seconds(1ms), 13);
   EXPECT_EQ(pings_in_ten_seconds(200ms), 15);
+  EXPECT_EQ(pings_in_ten_seconds(1s), 8);
 }
 
 TEST(Lag, ACalmRelayThatIsSeldomAskedPingsForEveryEighth) {

@@ -74,6 +74,7 @@ TEST_F(AdmissionControlTest, ThePriceRisesWhereTheLotteryDoesNotHelp) {
 TEST_F(AdmissionControlTest, LatenessAloneMayBeItsOwnLineAndMovesNothing) {
   answer_ = [] { return Sample{.late = 1s}; };
   EXPECT_EQ(priced_share(10min), 0);
+  EXPECT_LE(polls_, 600);
 }
 
 TEST_F(AdmissionControlTest, AFifthThatLieSeldomSetAPriceAndCannotPreventOne) {
