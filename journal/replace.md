@@ -31,11 +31,12 @@ instances anyway, and a draining process is one. The test of it passes with the 
 
 ## systemd
 
-`systemctl restart` always stops before it starts, and a unit cannot tell that from a stop.
+`systemctl restart` always waits for the main process to end before it starts another.
 
 | Option | Outcome |
 |---|---|
 | `KillMode=process`, with the host lingering after a stop | Rejected: after `systemctl stop` the service must be gone |
+| That, but only after `RestartKillSignal=`, by which a unit can tell a restart from a stop | Rejected on paper. The host would leave a stand-in for `serve --replace` to take over from. A stop that overtakes the restart, or a start that fails, leaves that serving under an inactive unit |
 | Two units, with `StopPropagatedFrom` | Rejected: how it treats a restart differs between systemd's releases |
 | `ExecReload=serve --replace` | Rejected: every reload would cut long streams after `drain`, and the command never returns |
 | **The host starts its successor, and sends `MAINPID=`** | Built. `reload --or-restart` does it only when the program's file or a fixed setting has changed |
