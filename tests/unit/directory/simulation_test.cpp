@@ -76,7 +76,7 @@ void expect_promises_kept(const Totals& totals) {
 }
 
 TEST(Simulation, KeepsThePromises) {
-  const Totals totals = run_schedules({}, 100);
+  const Totals totals = run_schedules({}, 200);
   expect_promises_kept(totals);
   EXPECT_GT(totals.owed_with_seats_dead, totals.schedules / 4);
   EXPECT_GT(totals.with_liars, totals.schedules / 8);
