@@ -26,7 +26,8 @@ class Proxy::Caller {
         again_(proxy.loop_) {
     socket_->hold(proxy.files_.lend());
     dialect_->use(proxy.books_.try_emplace(user, proxy.options_.next_number).first->second);
-    dialect_->keep = proxy.lifetime_.guard([&proxy, user](std::unique_ptr<Pipe> kept) {
+    dialect_->reuse.scheduler = &proxy.loop_;
+    dialect_->reuse.keep = proxy.lifetime_.guard([&proxy, user](std::unique_ptr<Pipe> kept) {
       const auto next = proxy.callers_.emplace(proxy.callers_.end(), proxy, std::move(kept), user);
       next->start_again(next);
     });
@@ -35,7 +36,7 @@ class Proxy::Caller {
   Caller& operator=(const Caller&) = delete;
   // A reset would discard what the application has not read of its last response.
   ~Caller() {
-    if (kept_ && socket_) socket_->finish();
+    if (dialect_->reuse.is_kept && socket_) socket_->finish();
   }
 
   void start(std::list<Caller>::iterator place) {
@@ -47,7 +48,7 @@ class Proxy::Caller {
   // It is called from inside a session, so it reads nothing yet.
   void start_again(std::list<Caller>::iterator place) {
     place_ = place;
-    kept_ = true;
+    dialect_->reuse.is_kept = true;
     deadline_.start(kKeptFor, [this] { leave_once_delivered(); });
     socket_->when_readable(lifetime_.guard([this] { read(); }));
   }
@@ -58,7 +59,7 @@ class Proxy::Caller {
   void leave() { proxy_.callers_.erase(place_); }
 
   void leave_once_delivered() {
-    if (!kept_ || socket_->delivery() != Delivery::kPending) return leave();
+    if (!dialect_->reuse.is_kept || socket_->delivery() != Delivery::kPending) return leave();
     deadline_.start(kDeliveryPoll, [this] { leave_once_delivered(); });
   }
 
@@ -116,7 +117,7 @@ class Proxy::Caller {
     deadline_.stop();
     call_ = proxy_.connect_(destination);
     call_->early_bytes = [this] { return dialect_->early_bytes(input_); };
-    call_->retries_by_itself = kept_ && dialect_->is_retried();
+    call_->retries_by_itself = dialect_->is_retried();
     call_->on_open = [this] {
       const Bytes reply = dialect_->acceptance();
       auto pipe = dialect_->filter(std::move(socket_), input_, call_->sent_early());
@@ -166,8 +167,6 @@ class Proxy::Caller {
   std::unique_ptr<Dialect> dialect_;
   Bytes input_;
   std::size_t reply_sent_ = 0;
-  // It has carried a request before.
-  bool kept_ = false;
   std::unique_ptr<Call> call_;
   Timer deadline_;
   Timer again_;

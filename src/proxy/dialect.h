@@ -51,7 +51,14 @@ class Dialect {
     bool again = false;
   };
 
-  using Keep = std::function<void(std::unique_ptr<Pipe>)>;
+  // For a connection that can carry one request after another.
+  struct Reuse {
+    Scheduler* scheduler = nullptr;
+    // The filter may give the application back to this, for another handshake.
+    std::function<void(std::unique_ptr<Pipe>)> keep;
+    // It has carried one before.
+    bool is_kept = false;
+  };
 
   virtual ~Dialect() = default;
   // The first call. The book is that of the application's user, and outlives this.
@@ -65,7 +72,8 @@ class Dialect {
   virtual std::size_t common_prefix() const = 0;
   // What may leave for the service before it has answered.
   virtual Bytes early_bytes(const Bytes& input) const { return input; }
-  // Whether the application sends those again, if a connection that it kept closes unanswered.
+  // Whether the application would send those again, and safely, if its connection closed
+  // unanswered.
   virtual bool is_retried() const { return false; }
   // What the stream is to be joined to, when `sent` of those have left. It may take over `input`.
   // This is the last call.
@@ -75,8 +83,7 @@ class Dialect {
     return application;
   }
 
-  // If set, the filter may give the application back to this, for another handshake.
-  Keep keep;
+  Reuse reuse;
 };
 
 }  // namespace lh

@@ -26,22 +26,30 @@ void drop_front(Bytes& bytes, std::size_t count) {
 }  // namespace
 
 HttpExchange::HttpExchange(std::unique_ptr<Pipe> application, HttpMessage request,
-                           std::string_view head, ByteSpan rest, Dialect::Keep keep)
+                           std::string_view head, ByteSpan rest, Dialect::Reuse reuse,
+                           Bytes if_unanswered)
     : application_(std::move(application)),
-      keep_(request.asks_to_keep_alive() ? std::move(keep) : nullptr),
+      reuse_(std::move(reuse)),
+      if_unanswered_(std::move(if_unanswered)),
       request_(std::move(request)),
       response_kind_(request_.method() == "HEAD" ? HttpMessage::Kind::kResponseToHead
                                                  : HttpMessage::Kind::kResponse),
       response_(response_kind_),
       to_service_(copy_of(bytes_of(head))) {
+  if (!request_.asks_to_keep_alive()) reuse_.keep = nullptr;
   take_request(rest);
+}
+
+HttpExchange::~HttpExchange() {
+  if (if_unanswered_.empty()) return;
+  if (application_->write(if_unanswered_).size == if_unanswered_.size()) application_->finish();
 }
 
 // An application that has sent its next request too soon sends it again when it sees the close.
 void HttpExchange::take_request(ByteSpan bytes) {
   const std::size_t used = request_.take(bytes);
   append(to_service_, bytes.first(used));
-  if (used < bytes.size()) keep_ = nullptr;
+  if (used < bytes.size()) reuse_.keep = nullptr;
 }
 
 Transfer HttpExchange::read(MutableBytes into) {
@@ -78,9 +86,10 @@ Transfer HttpExchange::write(ByteSpan bytes) {
     const Transfer put = application_->write(ByteSpan(to_application_).first(judged));
     if (put.status != Transfer::kDone) return put;
     drop_front(to_application_, put.size);
+    if (response_.stage() != Stage::kHead) if_unanswered_.clear();
   }
   if (response_.stage() == Stage::kComplete && !websocket_)
-    keep_ ? give_back() : shut_down_writing();
+    reuse_.keep ? give_back() : shut_down_writing();
   const std::size_t size = std::min(taken_, bytes.size());
   taken_ -= size;
   return {Transfer::kDone, size};
@@ -95,7 +104,7 @@ void HttpExchange::translate(ByteSpan rest) {
     } else if (response_.stage() != Stage::kHead) {
       const Next next = after_response();
       websocket_ = next == Next::kWebSocket;
-      if (next != Next::kKeepAlive) keep_ = nullptr;
+      if (next != Next::kKeepAlive) reuse_.keep = nullptr;
       append(to_application_,
              bytes_of(fmt::format("{} {} {}\r\n{}", response_.version(), response_.status(),
                                   response_.text(), response_.forwarded_headers(next))));
@@ -114,7 +123,7 @@ Next HttpExchange::after_response() const {
     return Next::kWebSocket;
   if (interim(response_)) return Next::kResponse;
   const bool keeps =
-      keep_ && request_.stage() == Stage::kComplete && response_.has_undisputed_end();
+      reuse_.keep && request_.stage() == Stage::kComplete && response_.has_undisputed_end();
   return keeps ? Next::kKeepAlive : Next::kClose;
 }
 
@@ -123,8 +132,11 @@ void HttpExchange::give_back() {
   shut_ = true;
   application_->when_readable([] {});
   application_->when_reset([] {});
-  std::exchange(keep_, nullptr)(std::move(application_));
+  std::exchange(reuse_.keep, nullptr)(std::move(application_));
   if (on_readable_) on_readable_();
+  // The stream no longer holds a file, so nothing else would bound those that a service leaves
+  // open.
+  end_limit_.emplace(*reuse_.scheduler).start(kLastBytesPatience, [this] { on_reset_(); });
 }
 
 void HttpExchange::when_readable(Task task) {

@@ -19,8 +19,10 @@ namespace lh {
 class HttpExchange final : public Pipe {
  public:
   // `request` has read its head, of which `head` is the form to send. `rest` arrived after it.
+  // `if_unanswered`, if there is any, takes the place of a reset that comes before any response.
   HttpExchange(std::unique_ptr<Pipe> application, HttpMessage request, std::string_view head,
-               ByteSpan rest, Dialect::Keep keep);
+               ByteSpan rest, Dialect::Reuse reuse, Bytes if_unanswered);
+  ~HttpExchange() override;
 
   Transfer read(MutableBytes into) override;
   Transfer write(ByteSpan bytes) override;
@@ -40,8 +42,9 @@ class HttpExchange final : public Pipe {
 
   // Null once it has been given back.
   std::unique_ptr<Pipe> application_;
-  // Null once that is ruled out.
-  Dialect::Keep keep_;
+  // Its `keep` is null once that is ruled out.
+  Dialect::Reuse reuse_;
+  Bytes if_unanswered_;
   HttpMessage request_;
   HttpMessage::Kind response_kind_;
   HttpMessage response_;
@@ -54,6 +57,7 @@ class HttpExchange final : public Pipe {
   bool shut_ = false;
   Task on_readable_;
   Task on_reset_;
+  std::optional<Timer> end_limit_;
 };
 
 }  // namespace lh

@@ -84,9 +84,8 @@ std::size_t HttpProxy::common_prefix() const { return tunnelling() ? kVersion.si
 // So only a request that is safe to repeat goes early.
 Bytes HttpProxy::early_bytes(const Bytes& input) const {
   if (tunnelling()) return input;
-  const bool safe = request_.method() == "GET" || request_.method() == "HEAD";
-  return safe && request_.stage() == HttpMessage::Stage::kComplete ? copy_of(bytes_of(head()))
-                                                                   : Bytes();
+  return is_safe() && request_.stage() == HttpMessage::Stage::kComplete ? copy_of(bytes_of(head()))
+                                                                        : Bytes();
 }
 
 std::unique_ptr<Pipe> HttpProxy::filter(std::unique_ptr<Pipe> application, Bytes& input,
@@ -95,8 +94,12 @@ std::unique_ptr<Pipe> HttpProxy::filter(std::unique_ptr<Pipe> application, Bytes
   const std::string unsent = head().substr(sent);
   const Bytes rest = std::move(input);
   input.clear();
+  // Programs send any request again if a kept connection ends with no response, even a payment.
+  const Failure lost{.fault = Fault::kRendezvousFailed,
+                     .detail = "The service may have got the request, but gave no answer."};
+  Bytes if_unanswered = reuse.is_kept && !is_safe() ? refusal(lost) : Bytes();
   return std::make_unique<HttpExchange>(std::move(application), std::move(request_), unsent, rest,
-                                        std::move(keep));
+                                        std::move(reuse), std::move(if_unanswered));
 }
 
 }  // namespace lh

@@ -15,12 +15,13 @@ class HttpProxy : public Dialect {
   Bytes refusal(const Failure& failure) const override;
   std::size_t common_prefix() const override;
   Bytes early_bytes(const Bytes& input) const override;
-  bool is_retried() const override { return !tunnelling(); }
+  bool is_retried() const override { return reuse.is_kept && is_safe(); }
   std::unique_ptr<Pipe> filter(std::unique_ptr<Pipe> application, Bytes& input,
                                std::size_t sent) override;
 
  private:
   bool tunnelling() const { return request_.method() == "CONNECT"; }
+  bool is_safe() const { return request_.method() == "GET" || request_.method() == "HEAD"; }
   std::string head() const;
   // Fills in what follows, and returns the port. Nothing if the target is not one for a proxy.
   std::optional<std::uint16_t> read_target();

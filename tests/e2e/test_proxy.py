@@ -164,6 +164,24 @@ def test_each_request_of_a_kept_connection_goes_to_its_own_service(lab, network,
     assert heard and address.encode() not in b"".join(heard)
 
 
+def test_a_post_that_is_lost_on_a_kept_connection_is_not_sent_again(lab, network):
+    posts = []
+
+    def serve(stream):
+        if stream.recv(1 << 16).startswith(b"POST"):
+            return posts.append(1)
+        lab.enter_context(stream.dup())
+        stream.sendall(KEPT_ALIVE)
+
+    url = f"http://{lab.host(network, {80: lab.backend(serve)}).address}/"
+    own = lab.client(network)
+    proxy = "--proxy", f"127.0.0.1:{own.http_port}", "--noproxy", ""
+    curl = ["curl", "-qs", *proxy, url, "--next", *proxy, "-i", "-d", "pay=1", url]
+    output = subprocess.run(curl, capture_output=True, timeout=PATIENCE).stdout
+    assert output.startswith(b"mineHTTP/1.1 502 ") and len(posts) == 1
+    eventually(lambda: own.status()["streams"] == 0, "the end of a stream that was left open")
+
+
 def test_other_names_are_refused_and_never_dialled(lab, client):
     backend = lab.site(PAGES)
     for host in ("127.0.0.1", "localhost"):

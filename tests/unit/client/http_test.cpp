@@ -5,6 +5,7 @@
 #include "proxy/http_proxy.h"
 #include "support.h"
 #include "support/fake_pipe.h"
+#include "support/manual_scheduler.h"
 
 namespace lh {
 namespace {
@@ -32,7 +33,8 @@ Exchanged exchange_in(std::size_t piece, const std::string& request, std::string
   application.piece = piece;
   application.unread = request.substr(early);
   std::unique_ptr<Pipe> kept;
-  proxy.keep = [&](std::unique_ptr<Pipe> again) { kept = std::move(again); };
+  ManualScheduler clock;
+  proxy.reuse = {&clock, [&](std::unique_ptr<Pipe> again) { kept = std::move(again); }};
   const auto pipe = proxy.filter(std::move(owned), heard.left, 0);
   EXPECT_TRUE(heard.left.empty());
 
