@@ -27,6 +27,9 @@ The others were weighed on paper. A stalled host cannot know what it missed, but
 
 A silent host must not stop the others, so a lookup stands in for it. A check that merely found it silent does not count, since that is just what a stalled host finds.
 
+A model reviewer found two renewals that proved nothing: a first hint, which one slow or lying seat can make old, and the answer to a knock with no points, which never says `revoked more`. Neither counts now.
+A lookup that ends with a hint and no quorum still does, or a dead host and a dead arc together would stop the service.
+
 The gate is between each stream and its backend, and nowhere else. That one place covers new sessions, resumed ones, promised streams and open ones. The backend may get an empty connection.
 
 ## What it costs

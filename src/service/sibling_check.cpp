@@ -73,10 +73,11 @@ void SiblingCheck::hurry() {
 }
 
 void SiblingCheck::knock(Try& at) {
-  at.knocker =
-      std::make_unique<Knocker>(origin_, colour_, key_, at.point, membership_.knock_for(id_));
-  at.knocker->on_answer = [this, edition = membership_.edition()](const wire::KnockAnswer& answer) {
-    on_done({edition, outcome_.version, answer});
+  const wire::Knock sent = membership_.knock_for(id_);
+  at.knocker = std::make_unique<Knocker>(origin_, colour_, key_, at.point, sent);
+  at.knocker->on_answer = [this, edition = membership_.edition(),
+                           announces = sent.from.points.empty()](const wire::KnockAnswer& answer) {
+    on_done({edition, outcome_.version, answer, false, announces});
   };
   at.knocker->on_miss = [this, &at](Miss miss) { missed(at, miss); };
 }

@@ -48,6 +48,8 @@ class SiblingCheck {
     std::optional<wire::KnockAnswer> answer;
     // Most of its points said so. With neither, it is silent.
     bool busy = false;
+    // The knock had no points, so its answer says nothing of further revocations.
+    bool only_announced = false;
   };
 
   // `membership` must list that instance for as long as this lives.

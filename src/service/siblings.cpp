@@ -168,7 +168,7 @@ void Siblings::look_up() {
   // Some seats may be slow or dead, and a host that knows of no other does without them all.
   lookup_timer_.start(std::max(kLeastLookup, origin_.patience(colour_, 2 * kToDirectory)), [this] {
     const bool alone = membership_.siblings().empty() && membership_.self().priority.preferred;
-    if (hinted_ || alone) end_lookup(hinted_);
+    if (membership_.wants_lookup() && (hinted_ || alone)) end_lookup(hinted_);
   });
   lookup_turn_.emplace(pace_.work(), true, [this] {
     const std::vector<Period> periods = origin_.roster().periods();
@@ -186,11 +186,14 @@ void Siblings::look_up() {
       if (contents == nullptr) return;
       hinted_ = true;
       membership_.merge(*contents);
-      lookup_timer_.running() ? review_soon() : end_lookup(true);
+      lookup_timer_.running() || !membership_.wants_lookup() ? review_soon() : end_lookup(true);
     };
     lookup_->on_done = [this](const LookupResult& result) {
-      end_lookup(hinted_ || result.outcome == LookupResult::Outcome::kNotFound ||
-                 result.outcome == LookupResult::Outcome::kFound);
+      const bool learned = hinted_ || result.outcome == LookupResult::Outcome::kNotFound ||
+                           result.outcome == LookupResult::Outcome::kFound;
+      // A first hint may be old, so only a whole lookup renews the lease.
+      if (learned) looked_ = lookup_began_;
+      end_lookup(learned);
     };
   });
 }
@@ -199,7 +202,6 @@ void Siblings::end_lookup(bool learned) {
   lookup_.reset();
   lookup_turn_.reset();
   lookup_timer_.stop();
-  if (learned) looked_ = lookup_began_;
   const bool alone = membership_.siblings().empty();
   const bool too_soon =
       alone && !membership_.self().priority.preferred && now() < *started_ + kStandbyWaits;
@@ -251,8 +253,9 @@ void Siblings::end_check(InstanceId id, const SiblingCheck::Outcome& outcome) {
   contact.check.reset();
   contact.turn.reset();
   contact.checked = now();
-  contact.unanswered = !outcome.answer;
-  if (outcome.answer && !outcome.answer->revoked_more) contact.synced = began;
+  contact.unanswered = !outcome.answer || outcome.only_announced;
+  if (outcome.answer && !contact.unanswered && !outcome.answer->revoked_more)
+    contact.synced = began;
   const Liveness before = membership_.siblings().at(id).liveness;
   if (outcome.answer || outcome.busy) {
     contact.heard = now();

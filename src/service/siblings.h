@@ -47,7 +47,7 @@ class Siblings {
     Time checked{};
     // When the last check began whose answer had no further revocations.
     Time synced = Time::min();
-    // Its last check found it busy or silent.
+    // Its last check brought no word on its revocations.
     bool unanswered = false;
     int silences = 0;
     Kind wanted = Kind::kRoutine;
