@@ -64,8 +64,9 @@ void ExtraLoops::start_hosts() {
   const Bytes roster = first_.origin().roster().update_from(0);
   each([&](Node& node) {
     options.id = derive(*options.id, "next loop", {});
-    node.start_host({}, options);
+    Host& host = node.start_host({}, options);
     node.follow(*options.pins, roster);
+    host.origin().roster().restore_clock(first_.origin().roster().clock_memory());
   });
 }
 

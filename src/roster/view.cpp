@@ -100,6 +100,11 @@ void RosterView::restore() {
   }
 }
 
+void RosterView::restore_clock(const NetworkClock::Memory& memory) {
+  clock_.restore(memory);
+  tick_timer_.start(0s, [this] { tick(); });
+}
+
 RosterView::Subscription RosterView::subscribe(Task changed) {
   auto task = std::make_shared<Task>(std::move(changed));
   // Only when the list is full, since a host subscribes for each of thousands of services.

@@ -25,6 +25,17 @@ struct SwitchedRouteTest : testing::Test {
   ByteArray<1> byte{};
 };
 
+TEST_F(SwitchedRouteTest, AllowsOnlyThePeersThatItWasLastKeptTo) {
+  const auto allows = [&](const NodeId& id) { return route.allows(id, listener.endpoint()); };
+  const NodeId first{{1}};
+  const NodeId second{{2}};
+  EXPECT_TRUE(allows(first) && allows(second));
+  route.keep_to({first});
+  EXPECT_TRUE(allows(first) && !allows(second));
+  route.keep_to({});
+  EXPECT_FALSE(allows(first) || allows(second));
+}
+
 TEST_F(SwitchedRouteTest, AConnectionIsResetAtOnceButFailsOnlyOnceTheRouteIsOnAgain) {
   open();
   ASSERT_TRUE(run_until(loop, [&] { return near && far; }));
