@@ -11,6 +11,7 @@ and what went wrong. Today's figures are under `docs/`.
 |---|---|
 | [cipher-library](cipher-library.md) | Which libraries do the cipher and the handshake |
 | [handshakes](handshakes.md) | Fewer and cheaper key agreements, and what limits them |
+| [aws-lc](aws-lc.md) | A quicker library for the handshakes, and where it comes from |
 | [hybrid-keys](hybrid-keys.md) | Where ML-KEM goes, and what documented calls cost |
 | [diet](diet.md) | Every message of a visit and of an idle hour, which went, and the floors |
 | [forks](forks.md) | Agreeing with pinned hops once, and why not datagrams |
@@ -26,6 +27,7 @@ and what went wrong. Today's figures are under `docs/`.
 | [cell-size](cell-size.md) | Cells of 512 bytes to 4 KiB |
 | [extensible-wire](extensible-wire.md) | Extensions, ranges of versions, and a stand-in for the next release |
 | [event-loop](event-loop.md) | epoll against Asio and io_uring, and one thread against several |
+| [busy-relay](busy-relay.md) | Why a relay slowed with thousands of busy circuits |
 | [cpu](cpu.md) | Profiles of a visit and of bulk data, and what limits them |
 | [flow-control](flow-control.md) | Credit on each hop, against one window from end to end |
 | [paths-and-guards](paths-and-guards.md) | Guards, vanguards and colours |
@@ -81,6 +83,7 @@ and what went wrong. Today's figures are under `docs/`.
 | [introduction-points](introduction-points.md) | Keeping and replacing introduction points |
 | [admission](admission.md) | How a host learns what load it can take |
 | [crowds](crowds.md) | What limits the visits that one host can serve |
+| [host-loops](host-loops.md) | Several event loops behind one set of guards, and the next limits |
 | [choosing-instances](choosing-instances.md) | Which of several hosts a visitor tries, and how a call leaves one |
 | [standby](standby.md) | Two hosts with one key, by an election that has since been replaced |
 | [instances](instances.md) | Membership in place of that election: sharing, failing over and revoking |

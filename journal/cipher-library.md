@@ -4,7 +4,7 @@
 [AES-256-OCB from libgcrypt](#ocb-after-the-first-mib) once a key has carried 1 MiB; SHA-256 from OpenSSL's
 direct calls; the curves from libsodium.
 
-[OpenSSL 3.5](hybrid-keys.md) has since replaced libipsec-mb and the undeclared calls.
+[OpenSSL 3.5](hybrid-keys.md) has since replaced libipsec-mb and the undeclared calls, and [AWS-LC](aws-lc.md) now does X25519 and AES-GCM.
 
 ## The problem
 

@@ -1,0 +1,39 @@
+# A relay with thousands of busy circuits
+
+**Chosen:** only channels that have keys count against the memory for expanded keys, and a link finds a channel in an array before its map. No prefetching.
+
+## The problem
+
+A relay forwarded less than half as fast over 3,000 circuits as over 96. We blamed cache misses, and **that was mostly wrong**. The profile had `malloc` and `free` at 23%, and the setting of keys.
+A sixteenth of the memory budget is for expanded keys, which is 4,096 channels. A circuit has two channels at a relay, and both counted, though only one has a layer.
+Circuits take turns, so beyond 2,048 the one that had just been made to rest was always needed soon.
+
+## What each change gained
+
+`relay_bench cells`, in Gbit/s for one core of a busy Xeon. Over 96 circuits it did 6.0. These are single runs, each on top of the last:
+
+| Change | Gbit/s |
+|---|---|
+| None | 2.3 |
+| The array of channels, since walking the map's chains was 8%; and [GCM from AWS-LC](aws-lc.md) | 2.7 |
+| **Channels without keys take no share** | 4.6 |
+
+Whole runs differed by more than the rest could gain. So those were switched inside one run, every 100 ms, 25 times over:
+
+| Tried, and not kept | Quartiles |
+|---|---|
+| Nothing | 3.8, 4.2, 4.5 |
+| Prefetching the channels and circuits of a frame's 16 cells ([the patch](busy-relay-prefetch.patch), for e081dbea) | 4.0, 4.2, 4.4 |
+| That, and the cipher's context, by a guess at the size of libgcrypt's private structure | 4.2, 4.5, 4.7 |
+| Prefetching only that context, as each cell is taken up | 4.1, 4.3, 5.1 |
+| Not reading the clock when a channel joins a lane | 4.1, 4.3, 4.7 |
+| 2,048 spare cells in place of 512 | 3.8, 4.0, 4.4 |
+
+In whole runs, against 4.6, huge pages gave 4.7, a deeper cache in `malloc` 4.6, and GCM in place of OCB 4.9.
+
+## What limits it
+
+The cipher is now 37%, the kernel 24%, `malloc` 10% and copying 5%. A cell passes the cipher three times, which with warm caches is 0.5 µs here, and the kernel takes 0.45.
+Those alone allow 8.7 Gbit/s on this processor, so 8 would leave nothing for queues, credit or fairness.
+
+Past 4,096 busy circuits the old slowdown returns, until the relay is given more `--memory`.
