@@ -149,8 +149,8 @@ HostTunnel* Sessions::begin(const Promise& promise) {
   session.tunnel->on_open = [this, &session](wire::StreamId stream, std::uint16_t wanted) {
     open(session, stream, wanted);
   };
-  session.tunnel->promise = [this, &session](std::uint16_t port) {
-    return promise_stream(session, port);
+  session.tunnel->promise = [this, &session](const wire::frame::Ask& ask) {
+    return (ask.awaited || room_.is_ample()) && promise_stream(session, ask.port);
   };
   session.tunnel->on_idle = [this, &session] { move(session, &idle_); };
   session.tunnel->on_ended = [this, &session] { remove(session.tunnel->ticket().id); };

@@ -110,7 +110,7 @@ void Session::take_ask(const frame::Ask& ask) {
   // A record holds hundreds, and each may cost a look at the backend.
   constexpr std::size_t kMostInTurn = 32;
   const bool may = ++asks_ <= kMostInTurn && !draining_ && !dismissed_ && promise;
-  line_.send(frame::Promise{may && promise(ask.port)}, ask.awaited ? 0ms : kAckDelay);
+  line_.send(frame::Promise{may && promise(ask)}, ask.awaited ? 0ms : kAckDelay);
 }
 
 bool Session::take_promise(bool given) {

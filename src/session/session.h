@@ -32,7 +32,7 @@ class Session final : private Line::Owner, private Stream::Owner {
   Callback<> on_slow;
   Callback<wire::StreamId, std::uint16_t> on_open;
   Callback<bool> on_promise;
-  std::function<bool(std::uint16_t)> promise;
+  std::function<bool(const wire::frame::Ask&)> promise;
 
   void attach(wire::StreamId id, std::unique_ptr<Pipe> pipe, ByteSpan to_pipe = {},
               ByteSpan already_read = {});

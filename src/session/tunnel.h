@@ -116,7 +116,7 @@ class HostTunnel final : public Tunnel {
 
   // Whether the next stream to that port is sure to be served, for a client that asks first. It
   // must not destroy the tunnel.
-  std::function<bool(std::uint16_t)> promise = [](std::uint16_t /*port*/) { return false; };
+  std::function<bool(const wire::frame::Ask&)> promise = [](const auto& /*ask*/) { return false; };
 
   // The port is closed or its backend is down; or, with `busy`, there is no room.
   void refuse(wire::StreamId stream, bool busy = false);

@@ -194,7 +194,7 @@ TEST(Hostile, OpeningAndResettingStartsOnlySoManyDials) {
 TEST(Hostile, AskingDialsNothingAndCostsOnlySoManyLooksAtABackend) {
   Victim victim(Side::kHost);
   int looks = 0;
-  victim.session->promise = [&](std::uint16_t /*port*/) { return ++looks > 0; };
+  victim.session->promise = [&](const frame::Ask& /*ask*/) { return ++looks > 0; };
   victim.send(std::vector<Frame>(200, frame::Ask{80}));
   EXPECT_FALSE(victim.settle());
   EXPECT_EQ(std::tuple(looks, victim.dials), std::tuple(32, 1U));
