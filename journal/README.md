@@ -29,6 +29,8 @@ and what went wrong. Today's figures are under `docs/`.
 | [event-loop](event-loop.md) | epoll against Asio and io_uring, and one thread against several |
 | [busy-relay](busy-relay.md) | Why a relay slowed with thousands of busy circuits |
 | [cpu](cpu.md) | Profiles of a visit and of bulk data, and what limits them |
+| [pages-on-real-lines](pages-on-real-lines.md) | BBR against cubic, and the floor of a page's time |
+| [second-circuit](second-circuit.md) | Two circuits for a transfer, against leaving a slow one |
 | [flow-control](flow-control.md) | Credit on each hop, against one window from end to end |
 | [paths-and-guards](paths-and-guards.md) | Guards, vanguards and colours |
 | [hidden-pins](hidden-pins.md) | Keeping strangers from finding or steering them, and the cures that failed |

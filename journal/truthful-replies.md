@@ -106,3 +106,39 @@ Nor did we see a killed host take 20 s to be called offline: it took 10.0 s in e
 got an error. The code waits that long when its guard is strained or a point is out of reach. Saying
 `offline` sooner would then be false too often, so a visit that began with a cached descriptor ends at
 14 s with `timeout`.
+
+## Leases
+
+"There is no third way" holds for a reply that must know the present. A lease weakens that by a stated amount: the host has really kept room, and said so in the last 3 s.
+It needed no new frame. The client sends an Ask ahead, and counts the 3 s from the question, since an answer may have stood in a queue.
+
+| `scripts/rig yardstick lanternhouse series`, one run | First | Second | Third | Fourth | Fifth |
+|---|---|---|---|---|---|
+| Connection's first byte, p50, s | 0.97 | 0.73 | 0.37 | 0.36 | 0.37 |
+
+| Not chosen | Why |
+|---|---|
+| A lease for the second connection | Most visits have one stream, and each would hold a second file. And a visitor who returns at once to a host that has frozen is owed an error, which no reply without a round trip can give |
+| A lease of minutes, which the yardstick's reuse would need | That is `--quick-connect` with a file kept |
+| Leases where a service has other instances | A confirmed connection cannot move to another |
+
+The host used to release a session's newest promise. With several held, the oldest would then have run out while the client counted on them, so it now releases the oldest.
+The first form also gave leases on a host with 128 files, which then served 64 to 72 of a burst, and not 72. A lease now needs ample room.
+
+## A page of 30 images
+
+A minute after the last page, the first request took two round trips: it could not leave with its Open, since it cannot be sent again if the host has been replaced.
+But a browser sends it again itself if a connection that it *kept* closes. So the proxy now keeps the browser's connection, and still gives each request its own stream.
+Keeping the stream too would cost a ping every 10 s and a file at the host, and gain nothing where the backend closes first.
+
+| `scripts/rig yardstick lanternhouse browse`: the second to fourth pages of one run on a busy machine, s | Before | Kept |
+|---|---|---|
+| Firefox | 1.73, 1.47, 1.40 | 1.70, 1.12, 1.05 |
+| Chromium | 3.78, 2.56, 2.56 | 3.38, 2.27, 2.19 |
+
+**We had blamed Chromium's time on a connection for each request.** Each image already took one round trip. Chromium makes six requests to a site at a time, so its floor is six round trips, or 2.1 s.
+A PAC script that spreads requests over six names for the proxy took 1.33 s against a mock, but only with every image in view; otherwise it gained nothing. It would also replace the fixed proxy settings that keep
+an unconfined browser from leaking, so we left it. HTTP/2 to the proxy might lift the limit, and needs TLS.
+
+A kept connection is shared between sites, so it is kept only after a response whose end no program disputes. A review found two more faults. curl sends even a POST again if a kept connection is reset, so that now gets an error page.
+And a stream whose backend never closed no longer held a file, so nothing bounded those; it is now reset after 2 s.
