@@ -14,6 +14,7 @@ and what went wrong. Today's figures are under `docs/`.
 | [aws-lc](aws-lc.md) | A quicker library for the handshakes, and where it comes from |
 | [hybrid-keys](hybrid-keys.md) | Where ML-KEM goes, and what documented calls cost |
 | [diet](diet.md) | Every message of a visit and of an idle hour, which went, and the floors |
+| [fewer-messages](fewer-messages.md) | Unmerged trials of a cheaper start for a service, and of fewer packets against the tail under loss |
 | [forks](forks.md) | Agreeing with pinned hops once, and why not datagrams |
 | [ride](ride.md) | The hello in the lookup, and what a seat could do with it |
 | [key-blinding](key-blinding.md) | A new key for each period, and identities kept offline |
