@@ -268,11 +268,11 @@ void GuardWatch::probe(const NodeId& guard) {
         if (health.overdue) try_standby(colour);
       });
   links_.probe(peer_of(*relay), lifetime_.guard([this, guard, colour, &health](bool alive) {
-    const bool had_failed = health.failed;
+    const bool was_outrun = health.failed && health.overdue;
     set_failed(health, !alive);
     if (alive) {
       health_.erase(guard);
-      if (had_failed) on_returned(guard);
+      if (was_outrun) on_returned(guard);
       return outrun(colour);
     }
     health.probing = health.overdue = false;

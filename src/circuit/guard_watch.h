@@ -77,7 +77,7 @@ class GuardWatch {
   Duration longest_pause() const;
 
   Callback<> on_changed;
-  // One that had failed answers again.
+  // One that a standby has outrun answers after all.
   Callback<const NodeId&> on_returned;
 
  private:

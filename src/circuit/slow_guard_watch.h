@@ -18,7 +18,7 @@ class SlowGuardWatch {
   void timed(const NodeId& guard, Duration taken);
   // It has owed an answer for that long.
   void overdue(const NodeId& guard, Duration owed);
-  // It had failed, and answers again.
+  // See GuardWatch::on_returned.
   void returned(const NodeId& guard);
 
  private:

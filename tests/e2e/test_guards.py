@@ -49,3 +49,17 @@ def test_a_host_notices_the_silence_of_a_standby_that_still_carries_its_points(l
     eventually(lambda: all(node.status()["listed"] for node in away), "their listing")
     network.pause(*(network.node(name) for name in standbys))
     eventually(lambda: "error" not in client.ask("check", address), "a new visit to succeed")
+
+
+def test_a_host_that_states_its_capacity_uses_as_many_guards_as_that_takes(lab, network, client):
+    source = "127.203.0.11"
+    # Each relay weighs 2.5 MB/s.
+    flags = ["--capacity", "4MB/s", "--source", source]
+    host = lab.host(network, {80: lab.site({"/": b"hello"})}, *flags)
+
+    def guards_after_a_visit():
+        client.ask("check", host.address)
+        return len(network.neighbours(source))
+
+    assert client.get(host.address) == b"hello"
+    eventually(lambda: guards_after_a_visit() > 2, "a second guard of one colour")
