@@ -47,6 +47,8 @@ and what went wrong. Today's figures are under `docs/`.
 | File | Subject |
 |---|---|
 | [roster-agreement](roster-agreement.md) | How the authorities agree, and survive lost disks |
+| [measured-capacity](measured-capacity.md) | How authorities measure relays, and agree on weights |
+| [busy-hosts](busy-hosts.md) | Several guards at once, leaving a slow guard, and slow introduction points |
 | [relay-classes](relay-classes.md) | Who is pinnable and who is visible, and what a stranger may be |
 | [roster-upgrades](roster-upgrades.md) | Authorities of mixed releases, voted parameters, and nodes that are too old |
 | [roster-rings](roster-rings.md) | Families, the seed and removals on a ring |

@@ -64,9 +64,9 @@ std::optional<WallTime> CapacityRecord::due(const RelayInfo& relay) const {
   const History* history = find_by_id(stored_.relays, relay.id);
   if (history == nullptr || history->results.empty()) return std::nullopt;
   // Only if the old rate was what held its best down, or a relay could call for tests at will.
-  const wire::CapacityStep step = best(relay.id);
-  const bool was_limited = history->declared > 0 && step == step_for(HUGE_VAL, history->declared);
-  if (was_limited && (relay.declared == 0 || relay.declared > rate_of(step))) {
+  const wire::CapacityStep limit = step_for(HUGE_VAL, history->declared);
+  const bool was_limited = history->declared > 0 && best(relay.id) + 1 >= limit;
+  if (was_limited && (relay.declared == 0 || relay.declared > rate_of(limit))) {
     return history->results.back().time + kGapAfterDeclaring;
   }
   return history->due;

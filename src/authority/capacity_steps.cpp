@@ -20,10 +20,13 @@ std::uint32_t rate_of(wire::CapacityStep step) {
 }
 
 wire::CapacityStep step_for(double rate, std::uint32_t declared) {
-  const bool as_declared = declared > 0 && rate >= kShareThatProves * declared;
-  const auto step = as_declared
-                        ? std::ranges::lower_bound(kRates, declared) - kRates.begin()
-                        : std::ranges::upper_bound(kRates, rate * kHalfStep) - kRates.begin() - 1;
+  const auto highest_within = [](double most) {
+    return std::ranges::upper_bound(kRates, most) - kRates.begin() - 1;
+  };
+  const double proved = rate / kShareThatProves;
+  const auto covering = std::ranges::lower_bound(kRates, declared) - kRates.begin();
+  const auto step = declared > 0 && proved >= declared ? std::min(covering, highest_within(proved))
+                                                       : highest_within(rate * kHalfStep);
   return static_cast<wire::CapacityStep>(std::clamp<std::ptrdiff_t>(step, 1, kRates.size() - 1));
 }
 

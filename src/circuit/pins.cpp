@@ -15,6 +15,7 @@ using std::chrono::hours;
 // A relay that is down for less than this keeps its place.
 constexpr std::chrono::hours kGrace{1};
 constexpr std::size_t kVanguards = 4;
+constexpr std::size_t kFewestFast = 128;
 
 // One that has lost only its role may get it back, and so keeps its place unused. On a roster from
 // before the classes, a guard has no class.
@@ -80,6 +81,20 @@ std::vector<NodeId> stand_ins(const Pins& pins, const Roster& roster) {
   return ids;
 }
 
+// The least weight of the fast tier. One with under half of the weight would be cheap for an
+// attacker to fill. In one of few relays, a visitor could strike off the vanguards and be left with
+// the guard.
+std::uint32_t least_fast(const Roster& roster, const Roster::Filter& fits) {
+  const auto counts = [&](const RelayInfo& it) { return usable(it, Purpose::kGuard) && fits(it); };
+  std::vector<std::uint32_t> weights;
+  for (const RelayInfo& relay : roster.relays()) {
+    if (counts(relay)) weights.push_back(relay.weight);
+  }
+  if (weights.size() <= kFewestFast) return 0;
+  std::ranges::sort(weights, std::greater());
+  return std::min(weights[kFewestFast - 1], median_weight(roster.state(), counts));
+}
+
 }  // namespace
 
 bool PinnedRelays::contains(const NodeId& id) const {
@@ -122,10 +137,7 @@ bool PinnedRelays::update(const Roster& roster, Random& random, const Rules& rul
                !(rules.spare && rules.spare(candidate));
       });
     };
-    // A smaller tier would be cheaper for an attacker to fill, and would say more of the guard.
-    const auto is_fit = [&](const RelayInfo& it) { return it.guard && rules.fits(it); };
-    const RelayInfo* relay =
-        rules.fast ? pick_from(median_weight(roster.state(), is_fit)) : nullptr;
+    const RelayInfo* relay = rules.fast ? pick_from(least_fast(roster, rules.fits)) : nullptr;
     if (relay == nullptr) relay = pick_from(0);
     if (relay == nullptr) relay = roster.pick(random, Purpose::kGuard, is_new);
     if (relay == nullptr) return false;

@@ -29,7 +29,7 @@ struct PinnedRelays {
     // back.
     Roster::Filter in_reach = [](const RelayInfo& /*relay*/) { return true; };
     Roster::Filter may_draw = [](const RelayInfo& /*relay*/) { return true; };
-    // New pins come from the faster relays that hold half of the weight of all that fit.
+    // New pins come from the faster of those that fit, if they are many.
     bool fast = false;
   };
 

@@ -69,6 +69,11 @@ TEST_F(Weighing, TheDeclaredRateIsOnlyACeiling) {
   EXPECT_EQ(weigh(add(RelayClass::kVisible, false).id, {1e6, 1.1e6, 9e5}).weight, 1'000'000);
 }
 
+TEST(CapacitySteps, NoDeclaredRateGainsOverOneStep) {
+  for (std::uint32_t declared = 0; declared < 20'000; ++declared)
+    ASSERT_LE(rate_of(step_for(4000, declared)), 6300) << declared;
+}
+
 TEST_F(Weighing, OneLiarMovesNothingAndTwoOfFourAreTooFew) {
   const NodeId id = add(RelayClass::kVisible, false).id;
   EXPECT_FALSE(weigh(id, {1e6, 1e6, 0, 0}).measured);

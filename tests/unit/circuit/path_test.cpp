@@ -57,18 +57,34 @@ class PathTest : public testing::Test {
   Pins::Needs needs_{.third_hop = true};
 };
 
-TEST_F(PathTest, AFastHostKeepsItsPinsAndDrawsNewOnesFromTheFasterHalfOfTheWeight) {
-  for (std::size_t i = 0; i < state_.relays.size(); ++i) state_.relays[i].weight = i < 36 ? 8 : 9;
+TEST_F(PathTest, AFastHostKeepsItsPinsAndDrawsFasterOnesOnlyAmongMany) {
   const std::vector<NodeId> before = amber_ids();
   needs_ = {.fast = true};
+  const auto add_fast = [this](int count) {
+    for (int i = 0; i < count; ++i) {
+      state_.relays.push_back({.id = random_.draw<NodeId>(),
+                               .weight = 2,
+                               .colour = static_cast<Colour>(i % 2),
+                               .relay_class = RelayClass::kPinnable,
+                               .guard = true});
+    }
+  };
+  const auto slow_draws = [this] {
+    int slow = 0;
+    for (int host = 0; host < 30; ++host) {
+      pins_ = {};
+      update(kStart);
+      for (const NodeId& id : {amber()[0].id, pins_.vanguards.pins[0].id})
+        slow += relay(id).weight == 1 ? 1 : 0;
+    }
+    return slow;
+  };
+  add_fast(40);
   update(kStart + 1min);
   EXPECT_EQ(amber_ids(), before);
-  for (int host = 0; host < 20; ++host) {
-    pins_ = {};
-    update(kStart);
-    EXPECT_EQ(relay(amber()[0].id).weight, 9);
-    EXPECT_EQ(relay(pins_.vanguards.pins[0].id).weight, 9);
-  }
+  EXPECT_GT(slow_draws(), 10);
+  add_fast(220);
+  EXPECT_EQ(slow_draws(), 0);
 }
 
 TEST_F(PathTest, PathsAreFullLengthWithUnrelatedPinsAndAVisibleEnd) {

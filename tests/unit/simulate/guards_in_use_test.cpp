@@ -1,5 +1,6 @@
 // Which of a host's guards carry its visits.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "circuit/pins_file.h"
 #include "director.h"
@@ -103,6 +104,19 @@ TEST_F(GuardsInUse, VisitorsWhoFillTheHostsThinLineDoNotMoveIt) {
     finish();
     EXPECT_THAT(log_, testing::IsEmpty()) << queue / 1ms;
   }
+}
+
+// A known issue: the promise is expected to fail.
+TEST_F(GuardsInUse, DownloadsCanSilenceTheGuardOfAHostOnAVeryThinLine) {
+  scenario_.traffic[0].sizes = {1'000'000};
+  scenario_.traffic[0].rate = 1;
+  scenario_.machines[2].hardware.longest_queue = 2s;
+  for (std::uint64_t seed = 1; seed <= 40 && log_.empty(); ++seed) {
+    start(seed);
+    host().machine.set_line({.up_mbit = 0.5});
+    finish();
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(log_, testing::IsEmpty()), "a guard");
 }
 
 TEST_F(GuardsInUse, VisitorsWhoFillTheHostsProcessorDoNotMoveIt) {
