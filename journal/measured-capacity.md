@@ -30,7 +30,7 @@ A session left to itself queues up to 2 s on its path, which is enough to make a
 
 Every visit was then served, and the popular service's p99 was 1.19 s. That was before the slowest relays were left out of draws, so it is the gain of measuring alone.
 
-`unequal`, whose relays declare their rates and are not measured, served every visit on seeds 21 to 24 and 26 to 28, with a p99 of 1.07 to 1.21 s for the popular service. Seed 1 passed before these changes too.
+`unequal`, whose relays declare their rates and are not measured, served every visit on seeds 21 to 24 and 26 to 29, with a p99 of 1.07 to 1.21 s for the popular service. Seed 1 passed before these changes too.
 
 A result is 70 to 85% of the line. The rest is headers, credit and half-empty cells. The first result of a fast relay is often a third of its last, since its paths were drawn blind. That is why a rising result is repeated within minutes.
 
