@@ -44,6 +44,7 @@ What the rule needed besides:
 | Three emptied newcomers with live predecessors must not pass for three intact seats. A disk shows that it is unbroken by the ring's incarnation | Reasoning |
 | A relay that has held two seats counts once | Reasoning |
 | It counts for its present seat first | About 6 stalls in 5,000 schedules on five seats |
+| Of two that it has left, it counts for one that is intact | 1 stall in 35,000, seed 9,014,960 |
 | The chain of the seat that it left must end with it | A review. I had let it go on, to cure two of those stalls, and one liar that had moved then hid two seats. The schedules had counted it as two bad ones, and so never made that case |
 | A peer that names a membership which cannot be read is one seat out | A review. One liar could stop its arcs after any recovery entry, by inventing one |
 | A predecessor that stores a generation must also store its members, or a recovery entry can hide them | The checker, once in 2,500 on five seats. **This was my own fault, and could have given an old fetch** |

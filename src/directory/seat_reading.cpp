@@ -10,6 +10,20 @@ bool has_caught_up(const SeatHolder& holder, const wire::DiskState* disk) {
   return disk != nullptr && disk->sure_at.value_or(0) >= holder.joined;
 }
 
+// A disk that was emptied after it caught up cannot have been sure of an earlier generation.
+bool is_intact(const SeatHolder& holder, const wire::DiskState* disk) {
+  return disk->sure_at || std::ranges::count(disk->incarnations, holder.incarnation) > 0;
+}
+
+bool can_be_intact(const SeatHistory& seat, const SeatReading::Disks& disks) {
+  for (const SeatHolder& holder : seat) {
+    const wire::DiskState* its = disks(holder.id);
+    if (its == nullptr || !is_intact(holder, its)) return false;
+    if (has_caught_up(holder, its)) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 SeatReading::SeatReading(const std::vector<SeatHistory>& seats, const Disks& disks) {
@@ -21,6 +35,9 @@ SeatReading::SeatReading(const std::vector<SeatHistory>& seats, const Disks& dis
     if (disk == nullptr) continue;
     has_caught_up(seat[0], disk) ? add(seat, disks) : newcomers.push_back(&seat);
   }
+  // Of two seats that one relay has left, only the first will count.
+  std::ranges::stable_partition(
+      newcomers, [&](const SeatHistory* seat) { return can_be_intact(*seat, disks); });
   for (const SeatHistory* seat : newcomers) add(*seat, disks);
 }
 
@@ -30,8 +47,7 @@ void SeatReading::add(const SeatHistory& seat, const Disks& disks) {
   for (const SeatHolder& holder : seat) {
     const wire::DiskState* disk = disks(holder.id);
     if (disk == nullptr) return;
-    // A disk that was emptied after it caught up cannot have been sure of an earlier generation.
-    intact &= disk->sure_at || std::ranges::count(disk->incarnations, holder.incarnation) > 0;
+    intact &= is_intact(holder, disk);
     sealed &= disk->sealed;
     if (!has_caught_up(holder, disk)) continue;
     // One liar must not count for two seats.
