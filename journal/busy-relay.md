@@ -31,9 +31,12 @@ Whole runs differed by more than the rest could gain. So those were switched ins
 
 In whole runs, against 4.6, huge pages gave 4.7, a deeper cache in `malloc` 4.6, and GCM in place of OCB 4.9.
 
+**The gain did not carry over.** On a quiet EPYC of family 25, release 0.3.0 did 2.9 to 3.6 and this one 3.5 to 4.1, which is a sixth more and not double. We have not profiled it there.
+Links had also changed to BBR by then.
+
 ## What limits it
 
-The cipher is now 37%, the kernel 24%, `malloc` 10% and copying 5%. A cell passes the cipher three times, which with warm caches is 0.5 µs here, and the kernel takes 0.45.
+On the Xeon the cipher is now 37%, the kernel 24%, `malloc` 10% and copying 5%. A cell passes the cipher three times, which with warm caches is 0.5 µs here, and the kernel takes 0.45.
 Those alone allow 8.7 Gbit/s on this processor, so 8 would leave nothing for queues, credit or fairness.
 
 Past 4,096 busy circuits the old slowdown returns, until the relay is given more `--memory`.

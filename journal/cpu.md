@@ -135,3 +135,26 @@ What is left, by the profile of `5b3e271` on family 26:
 
 Next would be to move the host's sealing of links, and its writes, to its other threads. The client would then be
 the limit, a sixth higher.
+
+## Release 0.4.0
+
+The goals became 7 ms and 600 MB/s, and [both are missed](../docs/performance.md#a-relay-a-stream-and-a-cold-visit). These profiles are of a busy Xeon.
+
+| A cold visit | Our own code, and Ed25519 | Kernel | X25519 | AES | `malloc` | Copies, the clock, SHA-256 | ML-KEM |
+|---|---|---|---|---|---|---|---|
+| Share | 34% | 28% | 14% | 8% | 8% | 6% | 2% |
+
+[AWS-LC](aws-lc.md) was the one change aimed at it, and a visit fell by 4 to 19% in three pairs of runs. It still wakes a process 93 times, and no function of ours reaches 1%.
+A calm host spends 1.3 ms on a visit and a saturated one 0.5, so we take most of the cost to be waking and cold caches. The bare chain above takes 4.5 ms and the curve about 1.5, which leaves 1 ms for all else.
+Only fewer messages can meet the goal.
+
+| One stream | Cipher | Kernel | Copying and erasing |
+|---|---|---|---|
+| Host and client | about 48% | 22% | 7% |
+| Relays | about 40% | 29% | 8% |
+
+Nothing was built for this line. The goal allows each thread 1.67 s for a GB. On family 25 the host takes 2.8, the client 2.5 to 2.8, and the seven relays 1.45 each on average, of which the rendezvous point has two layers.
+So both ends would need their layers on further threads, and the rendezvous point would then be at its limit.
+
+**The stream is 7 to 10% slower than 0.3.0's,** in each of three pairs, and every role spends more on a GB. We have not found why. The suspects are BBR's pacing on loopback, the
+session's new bookkeeping for a second circuit, and a neighbouring benchmark that was busier in those runs. Bulk data does not pass through AWS-LC.

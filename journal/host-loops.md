@@ -1,7 +1,7 @@
 # A host on several loops
 
 **Chosen:** `serve --shared --loops N`. Each further loop is a whole instance on a thread, with the first one's pins. One loop with threads for handshakes stays the default.
-[The results](../docs/performance.md#a-host) miss the goals, and this page says why.
+[The results](../docs/performance.md#a-host) meet only the goal for one core without AVX-512, and this page says why.
 
 ## Where a visit's time goes
 
@@ -45,7 +45,7 @@ On an EPYC of family 25, with four cores, in three runs each:
 |---|---|---|
 | 260,000 | 0.94, 0.95, 0.86; 85, 81, 47 | 0.67, 0.67, 0.65; 26, 25, 31 |
 | 320,000 | 0.96, 0.93, 0.97; 190, 92, 120 | 0.79, 0.79, 0.76; 47, 37, 38 |
-| 400,000 | See the results | 0.98, 0.91, 0.91; 180, 120, 200 |
+| 400,000 | 0.95, 0.92, 0.96; infinite, 6,500, 6,100. It joined about 285,000 | 0.98, 0.91, 0.91; 180, 120, 200 |
 
 **A wrong guess.** From its 262 µs a visit at a light load we put one loop's limit at 230,000. A full loop takes longer turns, and spent 245 µs at 200,000 and 180 at 320,000.
 So loops gain less than we expected. They also cost the clients a fifth more CPU, which we have not traced.
