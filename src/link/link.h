@@ -137,6 +137,8 @@ class Link final : public Flight::Member, public std::enable_shared_from_this<Li
   bool doubted_ = false;
   // TCP has long been unable to deliver. It keeps its circuits, and gets no new ones.
   bool stalled_ = false;
+  // At the last look, TCP had data to deliver and had long heard nothing.
+  bool stuck_ = false;
   // It waits for its turn in the ProbeBudget.
   bool suspect_ = false;
   bool timing_ = false;

@@ -83,7 +83,7 @@ bool Links::takes_circuits(const Link& link) const {
   const auto silent = silent_.find(*link.peer());
   const bool fell_silent =
       silent != silent_.end() && loop_.now() < silent->second + kSilenceRemembered;
-  return !fell_silent && !link.stalled_ && !is_presumed_dead(link);
+  return !fell_silent && !(link.stalled_ && link.is_held_up()) && !is_presumed_dead(link);
 }
 
 void Links::doubt(const NodeId& id) {
@@ -256,7 +256,8 @@ void Links::remember(Link& link) {
   Link* old = established_link(*link.peer());
   if (old == nullptr) by_peer_[*link.peer()] = &link;
   // Unless both dialled at once, the peer has given the old one up.
-  if (old != nullptr && loop_.now() > old->last_heard() + kWatchGap) suspect(*old);
+  if (old != nullptr && old->to_relay_ && loop_.now() > old->last_heard() + kWatchGap)
+    suspect(*old);
 }
 
 void Links::forget(Link& link, Link::Cause cause) {
@@ -315,15 +316,23 @@ void Links::tidy() {
 
 // Origins watch their own links. Doing this by the clock saves two system calls for each circuit.
 void Links::watch_used_links() {
-  const auto is_used = [](const auto& entry) { return !entry.second->unused(); };
+  const auto is_used = [](const auto& entry) {
+    return entry.second->to_relay_ && !entry.second->unused();
+  };
+  std::vector<std::shared_ptr<Link>> stuck;
   const auto gap = keep_alive_among(std::ranges::count_if(named_, is_used));
   for (const auto& [key, link] : links_) {
     if (!link->established()) continue;
     const bool used = link->peer() && !link->unused();
     link->stream_->keep_alive(used ? gap : FrameStream::kKeepAlive);
-    // The kernel sends no keep-alive while it repeats data, which it does for a quarter of an hour.
-    if (used && link->overdue(kLongestUnacknowledged) && !link->pinged_) link->ping();
+    // The kernel sends no keep-alive while it repeats data, which it does for a quarter of an hour,
+    // and at last two minutes apart. After a cut, a new circuit would wait for the next of those.
+    const bool was_stuck =
+        std::exchange(link->stuck_, link->peer() && link->overdue(kLongestUnacknowledged));
+    if (link->stuck_ && used && !link->pinged_) link->ping();
+    if (link->stuck_ && was_stuck && !used) stuck.push_back(link);
   }
+  for (const auto& link : stuck) link->close(Link::Cause::kSilent);
   watch_.start(kWatchGap, [this] { watch_used_links(); });
 }
 

@@ -128,8 +128,9 @@ void Relay::probe_down_or_restarted() {
 // A new link makes the peer try its old one. It learns from the roster if either is marked down.
 void Relay::reconnect(const NodeId& id) {
   const RelayInfo* relay = roster_->find(id);
-  if (relay == nullptr || !relay->up()) return;
+  if (relay == nullptr || !relay->up() || !reconnecting_.insert(id).second) return;
   links_.probe_in_turn(peer_of(*relay), [this, id](bool alive) {
+    reconnecting_.erase(id);
     if (!alive) reconnect(id);
   });
 }

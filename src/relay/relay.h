@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "directory/server.h"
 #include "feed/check_in.h"
 #include "feed/leap_check.h"
@@ -59,6 +61,7 @@ class Relay {
   const NodeId id_;
   Random random_;
   Incarnation incarnation_;
+  std::set<NodeId> reconnecting_;
   Links links_;
   RosterView roster_;
   Follower follower_;

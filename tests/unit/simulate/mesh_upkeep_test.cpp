@@ -106,6 +106,13 @@ TEST_F(MeshUpkeep, MarksEndIdleCircuitsOneLinkAtATimeAndOneInUseAtOnce) {
   EXPECT_EQ(hub_.closed, 20);
 }
 
+TEST_F(MeshUpkeep, AnUnusedLinkIsNotLeftInTcpsBackOff) {
+  others_[0].machine().cut();
+  hub_.process.defer([this] { hub_.talks.pop_front(); });
+  run_for(1min);
+  EXPECT_EQ(hub_.links->link_count(), 19U);
+}
+
 TEST_F(MeshUpkeep, AWrongMarkEndsNothing) {
   for (const MeshNode& other : others_) hub_.mark(other);
   run_for(1min);
