@@ -70,6 +70,7 @@ and what went wrong. Today's figures are under `docs/`.
 | [overload](overload.md) | Why a starved network collapsed, and where it now says no |
 | [restarts](restarts.md) | Why a restart of the relays or of every node never ended, and where the tail of a cut goes |
 | [passes](passes.md) | Admitting visits at the guard: a shared bucket that leaked, and the lottery and price that replaced it |
+| [cuts](cuts.md) | Why a cut collapsed a large network: bursts of upkeep, and a measure of lag that missed long queues |
 | [early-data](early-data.md) | Sending a request before the rendezvous is complete |
 | [isolation](isolation.md) | Keeping one client's visits apart |
 | [session-records](session-records.md) | Resuming a session on a new circuit |

@@ -80,7 +80,7 @@ void Census::enrol(const wire::Description& description) {
   if (relay.description.addresses != description.addresses ||
       relay.description.incarnation != description.incarnation || relay.addresses.empty()) {
     relay.addresses.assign(std::min<std::size_t>(description.addresses.size(), 2), Address());
-    relay.heard = relay.enrolled_at = scheduler_.now();
+    relay.heard = scheduler_.now();
   }
   relay.description = description;
   hear(relay);
@@ -213,6 +213,9 @@ std::vector<wire::Wish> Census::wishes(std::span<const wire::Motion> motions) {
   std::erase_if(relays_, [this](const auto& entry) {
     return entry.second.hung_up && !view_->up(entry.first);
   });
+  std::erase_if(back_since_, [this](const auto& entry) {
+    return view_->up(entry.first) || view_->find(entry.first) == nullptr;
+  });
   count_missing();
   count_late();
   restarts_.review(*view_.current());
@@ -239,17 +242,18 @@ std::vector<wire::Wish> Census::wishes(std::span<const wire::Motion> motions) {
 
 // After a cut, all that shares a relay's line has its own repairs to make. If the network's traffic
 // came back at the same moment, that line would fill and stay full.
-bool Census::is_damped(const Watched& relay) const {
+// It counts once for each mark, or brief delays could keep a guard down until its users left it.
+bool Census::is_damped(const Watched& relay) {
   const RelayInfo* listed = view_->find(relay.description.id);
-  return listed != nullptr && !listed->up() &&
-         listed->incarnation == relay.description.incarnation &&
-         scheduler_.now() < std::max(relay.enrolled_at, relay.late_at) +
-                                idle_spread(*view_.current()) / kDampingsInSpread;
+  if (listed == nullptr || listed->up() || listed->incarnation != relay.description.incarnation)
+    return false;
+  const Time back = back_since_.try_emplace(listed->id, scheduler_.now()).first->second;
+  return scheduler_.now() < back + idle_spread(*view_.current()) / kDampingsInSpread;
 }
 
 // With two addresses it wishes for both forms, so that the first address is listed even when too
 // few authorities can reach the second. The longer form sorts later, and wins.
-void Census::wish_listing(const Watched& relay, std::vector<wire::Wish>& wishes) const {
+void Census::wish_listing(const Watched& relay, std::vector<wire::Wish>& wishes) {
   const RosterState& state = view_->state();
   const wire::Description& whole = relay.description;
   if (relay.addresses.empty() || relay.addresses.front().reachable != true) return;

@@ -47,7 +47,6 @@ class Census {
   struct Watched {
     wire::Description description;
     std::vector<Address> addresses;
-    Time enrolled_at{};
     Time heard{};
     // When it was last heard after missing a beat.
     Time late_at = Time::min();
@@ -62,8 +61,8 @@ class Census {
   bool dead(const NodeId& id) const;
   void count_missing();
   void count_late();
-  bool is_damped(const Watched& relay) const;
-  void wish_listing(const Watched& relay, std::vector<wire::Wish>& wishes) const;
+  bool is_damped(const Watched& relay);
+  void wish_listing(const Watched& relay, std::vector<wire::Wish>& wishes);
   void wish_removals(const RelayInfo& relay, std::vector<wire::Wish>& wishes) const;
   void wish_rings(std::vector<wire::Wish>& wishes) const;
 
@@ -73,6 +72,8 @@ class Census {
   Random random_;
   const Time started_;
   std::map<NodeId, Watched> relays_;
+  // Relays that are still marked down, and when each could first have been listed again.
+  std::map<NodeId, Time> back_since_;
   SeatRepair seats_;
   RestartPacer restarts_;
   std::size_t probes_ = 0;

@@ -8,7 +8,6 @@ namespace {
 
 // For this long, circuits towards a peer that fell silent fail at once, while it is dialled again.
 constexpr Duration kSilenceRemembered = 60s;
-constexpr Duration kMostLagForDials = 800ms;
 constexpr Duration kNearby = 2ms;
 constexpr int kDrawsForLag = 4;
 constexpr Duration kUnusedLife = 3min;
@@ -58,7 +57,8 @@ void Links::serve(Topic topic, Acceptor accept) { acceptors_[topic] = std::move(
 
 std::unique_ptr<Channel> Links::open(const Peer& peer, Topic topic) {
   const bool circuit = topic == Topic::kCircuit;
-  const bool may_link = !dial_is_rationed(peer.id, topic) || probes_.try_spend();
+  const bool dials_the_dead = circuit && !by_peer_.contains(peer.id) && is_down(peer.id);
+  const bool may_link = !dials_the_dead || probes_.try_spend();
   if (Link* link = may_link ? link_to(peer) : nullptr) {
     if (link->can_open() && (!circuit || takes_circuits(*link))) return link->open(topic);
     if (link->doubted_) suspect(*link);
@@ -72,18 +72,11 @@ bool Links::is_presumed_dead(const Link& link) const {
   return (!link.established() || link.doubted_) && is_down(*link.peer());
 }
 
-// A dial is nine packets that no window holds back.
-bool Links::dial_is_rationed(const NodeId& id, Topic topic) const {
-  if (by_peer_.contains(id)) return false;
-  if (topic == Topic::kCircuit && is_down(id)) return true;
-  return known_lag() > kMostLagForDials && is_relay(id);
-}
-
 bool Links::takes_circuits(const Link& link) const {
   const auto silent = silent_.find(*link.peer());
   const bool fell_silent =
       silent != silent_.end() && loop_.now() < silent->second + kSilenceRemembered;
-  return !fell_silent && !(link.stalled_ && link.is_held_up()) && !is_presumed_dead(link);
+  return !fell_silent && !link.stalled_ && !is_presumed_dead(link);
 }
 
 void Links::doubt(const NodeId& id) {

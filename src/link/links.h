@@ -139,7 +139,6 @@ class Links {
   bool is_down(const NodeId& id) const { return is_down_ && is_down_(id); }
   bool is_presumed_dead(const Link& link) const;
   void suspect(Link& link);
-  bool dial_is_rationed(const NodeId& id, Topic topic) const;
   bool takes_circuits(const Link& link) const;
   std::shared_ptr<Link> draw_for_lag();
   void admit(std::unique_ptr<Socket> socket);

@@ -8,6 +8,9 @@
 namespace lh {
 namespace {
 
+// Five minutes of dials that meet silence.
+constexpr int kReconnections = 20;
+
 std::vector<Endpoint> common_version_first(const Relay::Options& options) {
   std::vector<Endpoint> addresses = options.advertise;
   std::ranges::partition(addresses, [&](const Endpoint& address) {
@@ -68,7 +71,7 @@ Relay::Relay(Loop& loop, const Options& options)
     const RelayInfo* relay = roster_->find(id);
     return relay != nullptr && !relay->up();
   });
-  links_.on_broken = std::bind_front(&Relay::reconnect, this);
+  links_.on_broken = [this](const NodeId& id) { reconnect(id, kReconnections); };
   roster_.on_stepped_back = [this] { reincarnate(); };
   keys_.on_replaced = [this] { check_in_.set_handshake_key(keys_.current()); };
   if (options.quota > 0) {
@@ -126,12 +129,12 @@ void Relay::probe_down_or_restarted() {
 }
 
 // A new link makes the peer try its old one. It learns from the roster if either is marked down.
-void Relay::reconnect(const NodeId& id) {
+void Relay::reconnect(const NodeId& id, int tries) {
   const RelayInfo* relay = roster_->find(id);
   if (relay == nullptr || !relay->up() || !reconnecting_.insert(id).second) return;
-  links_.probe_in_turn(peer_of(*relay), [this, id](bool alive) {
+  links_.probe_in_turn(peer_of(*relay), [this, id, tries](bool alive) {
     reconnecting_.erase(id);
-    if (!alive) reconnect(id);
+    if (!alive && tries > 1) reconnect(id, tries - 1);
   });
 }
 

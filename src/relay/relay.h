@@ -54,7 +54,7 @@ class Relay {
   std::optional<Peer> draw(Purpose purpose);
   void reincarnate();
   void probe_down_or_restarted();
-  void reconnect(const NodeId& id);
+  void reconnect(const NodeId& id, int tries);
   void open_within_quota(const std::vector<Endpoint>& ports);
 
   const NodeKey key_;

@@ -634,5 +634,22 @@ TEST_F(Rules, MoreRelaysThanOneEntryHoldsAreAllListed) {
   EXPECT_EQ(roster().count(Purpose::kAny), wire::kMostWishes + 200);
 }
 
+TEST_F(LongRules, ARelayThatReturnsToALargeNetworkWaitsOnceThoughItsBeatsAreDelayed) {
+  for (int i = 0; i < 80; ++i) join(loopback(100 + i));
+  run(60s);
+  const NodeId id = some_relay();
+  const auto silence = [&](Duration span) {
+    silent_.insert(id);
+    run(span);
+    silent_.erase(id);
+  };
+  silence(10s);
+  run(10s);
+  EXPECT_FALSE(roster().up(id));
+  silence(5s);
+  run(10s);
+  EXPECT_TRUE(roster().up(id));
+}
+
 }  // namespace
 }  // namespace lh

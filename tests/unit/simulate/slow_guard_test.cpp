@@ -92,10 +92,10 @@ TEST(SlowGuard, AHostServesOrIsBusyThoughItsGuardsCheckInsAreLate) {
   expect_served_or_busy(visits_behind(60, Standbys::kOutOfReach, 2));
 }
 
-// A known issue, in two of these runs.
+// A known issue, in about one run of twelve.
 TEST(SlowGuard, VisitsCanTimeOutIfAGuardIsMarkedDownAgainAndAgain) {
   int timeouts = 0;
-  for (std::uint64_t seed = 1; seed <= 24 && timeouts == 0; ++seed)
+  for (std::uint64_t seed = 1; seed <= 96 && timeouts == 0; ++seed)
     timeouts = count(visits_behind(60, Standbys::kOutOfReach, seed), "timeout");
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(timeouts, 0), "timeouts");
 }
