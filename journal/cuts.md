@@ -95,6 +95,19 @@ Each packet to or from it is sent about five times. Over half of what it sent wa
 
 A listed relay can still use up a neighbour's budget for a while, which delays dials to relays that are wrongly marked.
 
+## All 3,000 relays
+
+One run of `cut-3000-relays` on a fresh seed, 201, at bd3b563d, which is before those mends. It served 99.992%, with no `offline` and no broken promise.
+Its p99 is 2.46 s, so it still misses its goal of 2.
+
+| | Calm | The cut's first 10 s | From 20 s after it | The minute after the return |
+|---|---|---|---|---|
+| p99 by slice, s | 1.3 | 4.8 | 1.5 to 1.8 | 2.1 to 3.4 |
+| Thousands of packets a second, of 800 | 432 | 582 | 496 to 512 | 496 to 609 |
+| Of those, hosts' stems, publishing and closes | 36 | 103 | 97 to 124 | 115 to 144 |
+
+Hosts' publishing is the one rise that lasts, so it is the next thing to pace.
+
 ## What it costs, and what is left
 
 - An idle circuit through a dead relay may look whole for a minute or more. A visit that takes one loses about 0.3 s.

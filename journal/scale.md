@@ -202,3 +202,9 @@ paid for it on 304 machines. The switch can now limit each machine's packets on 
 | 1,300, at that load | Under a third of the clients ever became ready | |
 
 So a fix can be tried without hundreds of machines.
+
+## Is a live service still called offline?
+
+On 69 real machines, 0.3.0 told three visits of `tenth-on-small-machines` that a live service was `offline` while 3% of the machines were cut off.
+The simulation of 3,000 relays had 237 such answers, and [now has none](cuts.md#all-3000-relays). Whether that holds with real TCP and full processors
+takes that scenario's 134 cores, so one machine cannot say. That is the question for the next run of it. The whole target waits until the simulation's p99 is under 2 s.
