@@ -191,6 +191,7 @@ def test_the_checker_catches_a_network_whose_disks_all_went_back(tmp_path):
 
 
 @needs_namespaces
+@pytest.mark.quiet
 def test_a_minute_of_faults(tmp_path):
     report = play(tmp_path, "storm:minute")
     assert not {name: rule for name, rule in report["rules"].items() if rule["broken"]}
