@@ -86,8 +86,8 @@ The whole suite on 12 workers, at a load of 75, had one failure from starvation 
 - Unit tests are sharded, and run beside the others. Run before them, one shard held the sanitized chain for 500 s on a loaded machine: the search
   for one planted bug needed 237 seeds. It now begins at that seed, and still goes round all thousand.
 - Six tests that have failed when starved run last, and take about 90 s. A shared `flock` tells them when every other script has finished.
-  `test_a_minute_of_faults` has joined them, with its limits unchanged. At a load over 100 it failed five times of five. In the two runs that we looked at,
-  all 20 nodes, untouched ones too, were counted as not recovered; each has 2 s to give its status.
+  `test_a_minute_of_faults` has joined them, with its limits unchanged. At a load over 100 it failed five times of five. In two runs whose logs we read,
+  the rig itself ran 33 and 60 s late, and it gives a node 2 s to answer. Six of their eight failed recoveries named all 20 nodes. The records of the other two are too sparse to settle.
 
 | Step | CPU minutes, on a Xeon that is slower than the machine above |
 |---|---|
