@@ -207,4 +207,22 @@ So a fix can be tried without hundreds of machines.
 
 On 69 real machines, 0.3.0 told three visits of `tenth-on-small-machines` that a live service was `offline` while 3% of the machines were cut off.
 The simulation of 3,000 relays had 237 such answers, and [now has none](cuts.md#all-3000-relays). Whether that holds with real TCP and full processors
-takes that scenario's 134 cores, so one machine cannot say. That is the question for the next run of it. The whole target waits until the simulation's p99 is under 2 s.
+takes that scenario's 134 cores, so one machine cannot say. The whole target waits until the simulation's p99 is under 2 s.
+
+We ran it once, at 3a06dbfe, with BBR. The hypervisor saw 90% of the median machine in use before the cut. Processors can differ twofold between machines and runs.
+**Nobody was told `offline`,** in any group, and no promise broke.
+
+| | 0.3.0 | 3a06dbfe |
+|---|---|---|
+| Success up to the doubled minute, with the cut and the return | 99.89% | 99.999%: three `overloaded` |
+| p99 of those, s | 4.55 | 2.61, against a goal of 2 |
+| p99 of calm slices, s | 1.2 to 1.4 | **1.35 to 1.72** |
+| p99 of the cut's first slice; of the return's worst, s | 10.9; 4.4 | 5.3; 4.8 |
+| Success of the doubled minute's extra visits | 99.0% | 98.7%. The rest were `overloaded` or `busy`, and 1,880 a second were served in all |
+| Packets; ms of the machines' CPU, for a visit | 328; 81 | 307; 80 |
+| A relay's memory: median; most, MiB | | 22; 77 |
+
+- The tail did not settle. It was 1.8 to 4.8 s from 30 s after the cut until the doubled minute, and rose again in the last minute, with no fault.
+- Our first suspect is the measuring of relays, which was on, with all 1,000 unmeasured. Each authority sent 10 MB/s, and each worker 9.
+  If a test's bytes cross six relays, they were over 40% of the workers'. We made no run without it.
+- The checker again judged none of the flood's replies, though all 36,956 were served. The rig itself was up to 1.4 s late.
