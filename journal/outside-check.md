@@ -126,3 +126,40 @@ Looking into a slow guard led to [a flood on a thin line](thin-lines.md#a-flood-
   few visits to live services end as `offline` (up to 7%) or `no_quorum` (up to 1%). Once 4 ended as `not_found`:
   the ring had come late, and the last period's descriptor expired before the host had an acknowledgement in the new one.
 - Namespaces share one kernel and one clock, and their links have no delay.
+
+## The two runs on 24 machines
+
+This is the detail behind [promises.md](../docs/promises.md), as it stood shortly before 0.4.0.
+
+**Two runs broke none of the five main promises, and put every rule to the test. The second broke `recovers`:** the flooded host's `status`
+said that it was overloaded for 65 s after a flood had ended. That is mended. Both runs are of builds before 0.3.0.
+
+**On five starved cores it failed,** at 216a2dd. [That run](bugs/known-d2.md) broke no rule on fetches, streams or logs, but during its floods it broke
+`busy_not_silent`, `reachable` and `recovers`, and a frozen host reset three streams late. `promises:short` broke `busy_not_silent` and `recovers` there too. Other tests have [known failures](../docs/faults.md#known-failures).
+
+Each run took 14 minutes on 24 virtual machines with two AMD EPYC cores each: 4 authorities, 48 relays, 9 lasting hosts and 4 lasting
+clients. They had 50 ms round trips, cubic and an MTU of 1,500. Traffic went through tunnels that used those cores. The second run's build
+also had 71f2cd3, with a least limit of 2 joins in place of 8, and it warmed up for 26 s in place of 45.
+
+| | Commit be9ea05, seed 1 | Commit 2b61494, seed 2 |
+|---|---|---|
+| Daemons killed, frozen, starved | 60, 78, 48 | The same |
+| Disks that went back, were emptied, were damaged | 9, 45, 2 | The same |
+| Power cuts; seconds cut off, over all machines | 37; 505 | 37; 492 |
+| `fetchable`: owed fetches; of those, with seats out | 31,673; 5,374 | 31,919; 7,018 |
+| `never_older`, `never_not_found` | 36,616; 58,554 | 36,643; 60,032 |
+| `acknowledgements`, `genuine` | 11,190; 26,240 | 11,350; 26,098 |
+| `whole_or_error`: ends of streams; bytes; reset part way | 47,022; 1.9 GB; 343 | 48,015; 2.0 GB; 313 |
+| Long streams that came whole through a fault; that were lost with both ends up | 270; 0 | 306; 0 |
+| `at_most_once`, `isolated` | 23,440; 22,259 | 23,912; 22,646 |
+| `always_told`, `true_errors` | 48,742; 352 | 49,696; 257 |
+| `busy_not_silent`: served, told busy, ended by closed circuits in `kill`; the longest wait | 2,953, 16,969, 0; 5.6 s | 2,864, 17,050, 5; 6.1 s |
+| `honest_in_a_flood`, all served | 273 | 309 |
+| `reachable`, `without_authorities` | 2,245; 1,753 | 2,239; 1,791 |
+| `no_addresses` | 100 searches, of 11 MB | The same |
+| `never_forks`, `never_crashes` | 496 heights; 65 daemons | 516; 65 |
+| `recovers`, in seconds of daemons | 5,031 | 4,966, **of which 3 broke it** |
+| Short visits with both ends up that failed, outside `starve` | 2 of 18,654 | 3 of 19,145 |
+| The same in `starve`, mostly as `overloaded` | 379 of 887 | 281 of 913 |
+
+Outside `starve`, each scene's median was 0.9 to 1.2 s to the first byte, and its p99 at most 12.8 s.
