@@ -73,3 +73,36 @@ losing them is also how a host that wakes learns to look for a standby, and `tes
   the window does so much worse at 1,600 than a patient kernel did.
 - Any burst of bulk switches the window off for some seconds.
 - A client that was refused may have no circuits ready for five minutes, and its next visit then builds them.
+
+## The constants of lag and the window
+
+This is the detail behind [protocol/link.md](../docs/protocol/link.md), as it stood shortly before 0.4.0.
+
+The round trip comes from the handshake and from pongs. A first sample over 200 ms, or a later one that is 1 s over twice the estimate,
+may span a stall, so another ping follows. One under half the estimate replaces it.
+
+A relay's *lag* is how long packets queue on its own way into the network. While it is asked for first
+hops, it pings one of the links that it dialled, drawn at random, every 800 ms at most, or four times the lag up to 2 s. It prefers peers over 2 ms away. Unless the last pong is
+over 30 ms late, that is also no more than once for eight circuits. If it is, the next three pings are 150 ms apart.
+A sample is the round trip less that link's quickest. The lag is the least of the last four, in the order of asking, and one over 10 s old counts as 0.
+A pong that has not come counts as late as it is by now, where that raises the lag. The lag is at least the wait for the [shared window](../docs/protocol/link.md#the-shared-window).
+
+A link's *quickest* round trip starts at half of the dial's time. Through a proxy it starts at the whole, and a guard's answers lower it as pongs do.
+It rises when the route has become longer: to the least of six or more samples in a row that span 30 s, are each 20 ms late or more and
+at most 1 s long, and differ by no more than a sixth of the rise. Refusals, and echoes that tell of a queue, are not samples.
+
+Both waits under [Silence](../docs/protocol/link.md#silence) grow by four times the lag. Neither they nor a dial's limit grow past 15 s.
+Above 40 ms of lag, the wait before a ping is 1 s longer still, and a late sample is not followed by another.
+
+| | |
+|---|---|
+| A link leaves its place | When TCP has had what it sent acknowledged, or 1 s past its quickest round trip, which counts as 300 ms at most |
+| It is *late* | At 100 ms past TCP's smoothed round trip. That counts against one link at most once in 2 s |
+| A round | Ends when half a window of links, and at least 6, have been late or timely |
+| The window starts at | 16 |
+| After a round in which most were late | It shrinks to 0.7 of its size, or of the part in use if no link had to wait, and no less than 3 |
+| After one in which a link had to wait, and under a third were late | It grows by 40%, or by 5% within 10 s of shrinking |
+| After each 5 s in which none waited | It doubles or loses a quarter, towards 16 |
+| The longest wait in line | 4 s |
+| Links to anyone else, a relay's second link, and one to a relay that is marked down and has been silent since | Take no place. They wait as long as the first in line has, up to 200 ms, so that origins see the lag |
+| While most cells are bulk | Nothing waits |
