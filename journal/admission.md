@@ -314,3 +314,174 @@ were told gone, because the host's messages took over 3 s to arrive.
   over the others. A service with seven points thus gets more turns than a busy neighbour with three.
 - The limit is shared by a host's services, so someone who floods one and times another can tell
   that they share a machine. Rounding the credits does not hide that.
+
+## The constants of admission
+
+This is the detail behind [protocol/introduction.md](../docs/protocol/introduction.md), as it stood shortly before 0.4.0.
+
+### The queue at a point
+
+Introductions are forwarded by effort, highest first, and then by arrival. The last in that order is
+turned away when there is no room. There is a **flood** while the host says full, one was turned
+away in the last 5 s, and over 1.1 times as many arrive as are accepted. So a backlog that is
+shrinking makes nobody pay.
+
+Whatever the credit, a point leaves at most 32 unanswered, plus what the host answers in its
+quickest answer's time and 0.3 s more. A host cannot see a queue that stands on the way to it.
+For a slow host the 32 is 2. It is 2 in all if the last answer took 3 s, or the host has been silent for that time and 0.3 s, or for 1 s.
+
+| | Room | Longest wait |
+|---|---|---|
+| The host has not said full | 4,096 | 2.5 s |
+| It has | What it accepts in 2 s, and at least as many as may be unanswered | 2.5 s |
+| It has, in a flood, for one without work | What it accepts in 0.25 s | 0.5 s |
+
+While 16,384 wait in the whole relay, the room is 16.
+
+A point sets `crowded` while the host is not calm or has no credit left, unless it has been silent
+for 1 s; and while it is slow. The visitor then waits 2 s longer before it hedges, and is given no early key.
+
+The suggested effort starts at 5. It rises by one, at most four times a second, when an introduction
+that paid it is turned away; that client is asked for one more, after 250 ms. It falls by one for
+each second in which none that paid one less was turned away.
+
+### Admission at a host
+
+Each registration has a lane, ordered by effort, and lanes take turns. An introduction that has
+waited there for 1.5 s is busy. A lane starts nothing while its link takes no more and 8 quiet channels wait for it.
+
+While over 16 of a host's points wait for answers, each further one lets a busy answer wait 40 ms for company. The point is left
+without a word for 1.5 s at most, or for 4 s if it has had a late answer in the last 5 s. Past 26 points, no empty `Answers` are sent.
+
+A host that has nothing to answer may be waiting for introductions that are held up on their way. So it sends an
+empty `Answers` after each 0.4 s of its own silence, one for every 8 introductions that the point has
+forwarded or says that it holds, and 12 in a row at most. A delay on the way that lasts is forgotten at
+50 ms a second, so that clocks which drift do no harm.
+
+The host starts at most 8 joins in each turn of its loop, and limits how many are under way, to
+between 8 and 8,192. It learns the limit from the [echoes](../docs/protocol/trunks.md#trunks) that go with its stems, in rounds of 0.1 to 0.5 s. Of each
+round, the last 50 to 100 ms count.
+
+| In a round | Effect |
+|---|---|
+| The quickest first hop takes over 1.25 times the usual plus 60 ms, or the quickest second hop adds over 1.25 times the usual plus 200 ms | If that happens in two rounds running, or by twice the margin, the limit is cut to what the throughput needs, and to no less than a third. The host is full for 3 s. With no crowd, the added delay must also pass 750 ms. There is a crowd while the host is full, or its arrivals of the last second pass twice the rate that it had room for in the last 30 s, plus 10 |
+| Cuts have gone on for 2 s and at least halved the load since the delay stopped growing, and the delay is over 1.5 times what it would be in proportion. The limit is 8, or at most half of the most joins that have ever run with no delay | The delay is excused, and the limit restored. The excuse fades with a time constant of 60 s |
+| Some had to wait for the limit | It rises by a factor of 1.05 to 2 |
+| The loop never got to the end of those that waited | The host is full for 3 s |
+
+A point's credit starts at 5. It rises when introductions wait at the point and the lane's delay is
+under 50 ms. It falls when the host answers busy, or is at its capacity with a delay over 400 ms that
+began after the last change.
+
+## The benchmark's runs in full
+
+This is the detail behind [flood.md](../docs/flood.md), as it stood shortly before 0.4.0.
+
+The flood goals are met, except that **`fifth` missed its p95 in one run of three**. **Both [crowd](../docs/flood.md#crowds) goals are missed:** one core completed 100,000 visits a
+minute in one run of six, and four cores 240,000 in two of three, on machines of their own. With everything on one machine,
+the latest commit did so in none of three and one of three. The highest rates that passed three runs of three are 66,000 and 180,000.
+
+These figures were taken behind a delay proxy with BBR, and with the backend in a process of its own. Unless stated, runs are of the program at commit d383c3b, on machine A: a KVM guest with 32 AMD EPYC virtual CPUs
+(family 25), which ran nothing else but shared its hardware with other tenants. Machine B is a like guest of family 26 that was
+shared with other jobs. Values separated by commas are separate runs.
+
+### Floods
+
+| Case | Flood sent; share served | Honest visits that succeeded | Honest p95, s | Honest p99, s | Neighbour p99, s | Longest wait for a reply, s |
+|---|---|---|---|---|---|---|
+| `rollover` | 25,000; all | 4,500 of 4,500 | 1.17, 1.20, 1.20 | 1.39, 1.43, 1.46 | 1.11, 1.05, 1.06 | 1.3, 1.5, 1.4 |
+| `fivefold` | 132,000 to 138,000; 18 to 20% | 3,000 of 3,000 | 1.80, 2.01, 1.75 | 2.17, 2.33, 2.14 | 1.22, 1.33, 1.29 | 2.3, 5.2, 2.3 |
+| `pulses` | 40,000; 25 to 26% | 3,000 of 3,000 | 1.55, 1.60, 1.50 | 2.00, 2.01, 1.79 | 1.12, 1.32, 1.39 | 2.5, 2.5, 6.5 |
+| `fifth` | 25,000 to 28,000; 16 to 17% | 3,000 of 3,000 | 2.11, 2.62, **4.30** | 2.35, 3.26, 4.85 | 1.31, 1.60, 1.39 | 2.1, 3.0, 4.4 |
+| `slow-guard` | 28,000; 7 to 10% | 3,000 of 3,000 | 2.65, 2.27, 2.70 | 3.29, 2.78, 3.35 | 1.59, 1.15, 1.84 | 3.2, 3.2, 3.3 |
+
+`fivefold` reached 7,740 to 8,140 a second, against a host that joined 1,490 to 1,570. In `rollover`,
+143, 249 and 167 tries failed when the relay died, and were served when sent again. Of the 249, 103 were told gone.
+At 8398fcd, which changes what a client does when a point dies, `rollover` again served all 4,500, with a p99 of 1.35, 1.49 and 1.55 s.
+The slow run of `fifth` has not been traced. [Earlier commits](admission.md#earlier-results) gave 2.0 to 2.8 s in six runs.
+On a quiet machine, in alternate runs, 8398fcd gave 2.35, 2.31 and 2.15 s, and 57bfe26 gave 2.01, 2.23 and 2.06.
+
+### Floods that do the work
+
+All 750 honest visits succeeded in every run.
+
+| Case | Solver threads | Paid introductions a second | Highest effort | Honest p50, s | Honest p95, s | Honest p99, s |
+|---|---|---|---|---|---|---|
+| `work` | 4 | 618, 598, 688 | 5 | 1.48, 1.57, 1.42 | 2.13, 2.40, 2.01 | 2.46, 2.65, 2.55 |
+| `work` | 12 | 1,150, 1,120, 1,161 | 5, 6, 5 | 2.24, 1.79, 2.08 | 2.72, 3.83, 2.35 | 4.50, 4.13, 2.48 |
+| `work-fifth` | 2 | 243, 247, 201 | 7, 7, 8 | 2.37, 2.23, 2.24 | 4.75, 4.28, 4.12 | 5.26, 5.10, 5.27 |
+| `work-fifth` | 6 | 254, 297, 263 | 10, 9, 9 | 2.35, 2.19, 2.26 | 4.50, 4.37, 4.37 | 5.98, 4.94, 4.92 |
+
+Against a whole core the flooder never paid for more than the host could join, so the effort stayed at or near
+its least. Against a fifth it did, and waits doubled. A flooder that drives the effort past what a visitor
+can solve in 7.5 s gets honest visitors told busy.
+
+### In every flood run above
+
+| | |
+|---|---|
+| Accounting | Sent equalled served plus busy, and none waited over 6.5 s |
+| Streams | All 40 arrived whole, and the 20 that were cut resumed |
+| Publishing | Acknowledged in 0.4 to 1.5 s |
+| Host's memory | At most 32 MiB |
+| Host's guards | Unchanged, and no new link |
+| 10 s after the flood | p95 was back to what it was before: 0.99 s, or 1.1 s on a fifth of a core |
+
+### Twelve minutes of flood
+
+One run of `long` passed, on 12 CPUs of machine B. Its host kept up with the whole flood.
+
+| Sent | Served; busy; silent | Honest visits that succeeded | Host's peak memory in each 69 s, MiB |
+|---|---|---|---|
+| 935,274 | 935,274; 0; 0 | 36,000 of 36,000, with p99 1.58 s | 32, 35, 37, 37, 38, 38, 41, 40, 39, 39, 38 |
+
+### Crowds
+
+Each run lasts a minute, and passes if 99% of its visits are served inside 10 s. Every visit takes a fresh
+rendezvous and checks every byte of 1 KiB.
+
+**With a machine for the host.** The host and its backend had a KVM guest with 8 virtual CPUs (AMD EPYC, family
+26), and each relay had another, with a round trip of 50 ms. Each run started a new host and new clients. The guests
+shared cores with other tenants, and **the host's was chosen as the quickest** of eight in network C, and of four in D.
+
+| Network | Commit | Relays | Clients; their machines |
+|---|---|---|---|
+| C | aeeaebc | 52 | 112; 7 |
+| D | 9ef0933 | 32 | 96; 3 |
+
+| Host | Offered a minute | Network | Served | p99, s | Host's cores in use | Host's CPU for a visit, µs | Passed |
+|---|---|---|---|---|---|---|---|
+| One core | 84,000 | D | 76.8%, 76.8%, 86.3% | infinite | 0.95, 0.96, 0.97 | 907, 912, 817 | 0 of 3 |
+| One core | 100,000 | C | 100%, 96.8%, 94.6% | 2.04, infinite, infinite | 0.94, 0.95, 0.96 | 570, 616, 657 | 1 of 3 |
+| One core | 100,000 | D | 93.6%, 72.2%, 62.5% | infinite | 0.96, 0.94, 0.94 | 652, 831, 963 | 0 of 3 |
+| One core | 100,000, cold | C | 81.7% | infinite | 0.96 | 725 | 0 of 1 |
+| Four cores | 240,000 | C | 100%, 100%, 98.5% | 1.85, 2.38, infinite | 2.65, 2.81, 3.01 | 689, 685, 750 | 2 of 3 |
+| Four cores | 300,000 | C | 81.7% | infinite | 3.40 | 864 | 0 of 1 |
+
+- One core is limited by X25519, which takes 55% of its time, and so by how much of a real core it gets. Every
+  visit that it did not serve was told busy. On a guest that was not chosen, it served 60 and 64% of the goal's rate
+  for 20 s.
+- Four cores were not saturated. In the failed run at 240,000, 1,749 visitors were told busy, 1,644 had no answer
+  in 10 s and 201 got another error. Two of the seven machines of visitors lost none, so we suspect a relay,
+  but have not traced it. At 300,000, 10,424 ended neither served nor busy.
+
+To repeat it, run `flood:spread` on [60 machines](../docs/rig.md#on-many-machines). The fifth to fourteenth have the relays from which
+the host takes its guards and vanguards, and those get a fifth of another relay's other work. The next has the host,
+which `taskset` may hold to one core.
+
+**With everything on one machine.** To repeat a passing row, run `flood:one-core --set traffic.crowd.rate=1050`, or
+`flood:four-cores` with 2950.
+
+| Host | Offered a minute | Commit | Served | p99, s | Host's cores in use | Passed |
+|---|---|---|---|---|---|---|
+| One core | 66,000 | 57bfe26 | 100%, 100%, 100% | 2.16, 1.18, 1.21 | 0.96, 0.89, 0.93 | **3 of 3** |
+| One core | 100,000 | 8398fcd | 40%, 46%, 50% | infinite | 0.82, 0.89, 0.97 | 0 of 3 |
+| Four cores | 180,000 | 57bfe26 | 100%, 100%, 100% | 1.70, 1.58, 1.53 | 2.94, 2.70, 2.91 | **3 of 3** |
+| Four cores | 240,000 | 8398fcd | 27%, 31%, all but one | infinite, infinite, 3.00 | 1.31, 1.69, 3.19 | 1 of 3 |
+
+Other tenants disturbed the runs of 8398fcd: the virtual CPUs waited for real ones for 1,066, 737 and 275 s in all, in under 300 s each.
+On a quiet machine, in alternate runs of 30 s, one core served 77, 84 and 95% at that commit, and 75, 82 and 78% at 57bfe26.
+It told everyone else busy. In the two failed runs of four cores, 1,274 and 1,110 visits had no answer in 10 s or got another error.
+
+At 240,000 the machine can run out of CPU. Visitors' retries slow the guard, so the host cuts its limit and serves
+fewer than at 180,000. [The journal](crowds.md) has the profile and what was tried.

@@ -48,3 +48,11 @@ Eight hosts miss their goal of 0.85 of eight times one. Each is a simulated mach
 
 At 0.02, joins for each visit served rose from 0.61 to 0.71, which includes hedges that two hosts both answer. Stems rose from 0.62 to 0.92, since the hosts sent each other 46 knocks a second.
 That cost is fixed for each host, so the ratio should be better on faster ones. Solving visitors' puzzles makes larger runs too slow to simulate.
+
+## Further runs of eight hosts
+
+This is the detail behind [several-hosts.md](../docs/several-hosts.md), as it stood shortly before 0.4.0.
+
+`capacity` has eight clients and no delay, and stops each host with SIGSTOP whenever it has had its share. Each load lasts 20 s, of which the last 15 count. Those that were not told `busy` got SOCKS reply `01`,
+since the clients were short of CPU too. In three further runs, at a fixed 225 visits a second on the same busy cores, the eight served 93 to 102 a second, and 64%, 90% and 93% of the rest were told `busy`.
+All the others were [`overloaded`](../docs/protocol/overload.md#at-a-client): they had waited 7.5 s at their own client, and made no attempt. Every visit that made an attempt was served or told `busy`. One run with `--share 0.01`, at 198 visits a second, told all 1,812 that it did not serve `busy`. Its two ratios were 0.91 and **0.86**.

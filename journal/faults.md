@@ -498,3 +498,68 @@ The same was done on seven one-core virtual machines, at 119c956, with `record` 
 Six ran 18 relays and 4 authorities, and lost power and all unsynced writes: all six at once eight
 times, and one alone twice. After 12,155 acknowledgements, all 1,600 fetches gave the last
 acknowledged revision or a later one, each with its service dead.
+
+## The runs in full
+
+This is the detail behind [faults.md](../docs/faults.md), as it stood shortly before 0.4.0.
+
+The results are from an AMD EPYC virtual machine with 32 cores, which other work shared, with seeds chosen beforehand. Those of `churn`
+are of commit d383c3b, on 10 cores under `nice -n -10`.
+
+| 30 minutes | c0823622, `--seed 51` | 2ceba40e, `--seed 52`, starved |
+|---|---|---|
+| Load average on 32 cores: median; most | 46; 85 | 131; 258 |
+| Old revisions, other bytes, `not_found` | 0 | 0 |
+| Owed fetches; those that failed | 31,368; 0 | 29,438; **318** |
+| Waits for recovery; those that ran out | 51; 0 | 59; 0 |
+| Relays that crashed | 0 | **2**, of a fault in admission that is mended |
+| Acknowledged publishes | 19,411 | 13,125 |
+| Visits that got their page; were `overloaded`; failed otherwise | 17,801; 0; 93 | 15,171; 2,053; 762 |
+
+The first is from before the present rule for catching up. The second's fetches failed while visits were `overloaded`, and it has not been repeated on a calm machine.
+
+| [Schedules](../docs/protocol/directory.md#testing-the-rules) on seven and nine seats, in such batches | 18,000 |
+|---|---|
+| Gave an old revision; failed another check | 0; 0 |
+| With liars; with relays that run twice | 6,047; 4,558 |
+| Acknowledgements; lookups that reached a quorum | 202,816; 383,230 |
+| Replacements; recovery entries | 42,401; 6,728 |
+| In which a fetch was owed with seats still dead; with all up | 8,603; 17,021 |
+| That left too many seats failed, so that the publish was owed on the next ring | 969 |
+
+These are messages by [cause](../docs/simulation.md#counts-by-cause), in `cost-dead`'s network of 198 relays, whose arcs have nine seats. Each is one run of seed 7, with the traffic and faults named.
+
+| | 0.3.0 | Now |
+|---|---|---|
+| A visit's lookup, without its stem; the median visit | 8.0; 0.93 s | 8.0; 0.93 s |
+| A dead lookup with its circuits; its median | 45; 0.25 s | 51; 0.25 s |
+| A publish with its circuits; its median | 64; 0.21 s | 113; 0.21 s |
+| A dead lookup two minutes after 30% of relays froze; those that gave `no_quorum` | 136; 21% | 58; 10% |
+| The same after 45% froze | | 67; 72% |
+
+A 10% loss of 1,500 directories leaves 0.80% of arcs with no quorum, in `Ring.LosingATenth*`. In `restart-small`'s network, each of five relays that restarted was one change to the roster, of at most 41 bytes.
+In 50 s of congestion there, in which 71% of visits were turned away and publishes took up to 20 s, the roster had none. [The journal](reading-seats.md) compares other widths.
+
+| | Target | `--seed 32` | `--seed 33`, held to 5 cores |
+|---|---|---|---|
+| Visits that succeeded | 99.9% | All 30,001 | All 30,000 |
+| With a wrong clock at the client; at the host | 99.9% | All 9,979; all 10,622 | All 10,032; all 10,459 |
+| First byte, p50 / p99 | | 0.94 / 1.02 s | 0.94 / 1.11 s |
+| p99 of the median 10 s slice | | 0.95 s | 0.97 s |
+| Worst p99 of a period's first 10 s; of any slice | Rollovers do not show | 0.98; 1.06 s | 1.00; 1.26 s |
+| Worst p99 of a slice in which a relay died | | 1.66 s | 2.26 s |
+| `not_found`, median link round trips | About 4 | 4.1 | 4.1 |
+| The same in a period's first quarter; in the rest | | **8.1**; 4.1 | **8.1**; 4.1 |
+| Services visited within 30 s of the wide loss | 99.9% | All 1,000, at the first try, by 16 s | The same, by 17 s |
+
+These runs are of 0.1.0. Since 0.2.0, `not_found` takes 5 round trips, and 10 in a period's first quarter. At 216a2dd its median was 0.30 s, which
+misses the goal of 0.25 s. [That run](bugs/known-d2.md) missed two other goals too.
+
+`churn` fails if any slice's p99 is over 1.5 times the median slice's, unless a relay died then. Such slices are left out
+of the rollover's figures. The one of 2.26 s was a period's first: that death [slowed nearly every visit](faults.md#slower-visits-at-d383c3b)
+for 2 s. Services publish between a period's 30th and 45th second, which doubles the CPU that the nodes need.
+A network without that to spare shows it in those slices: see [overload](../docs/overload.md) for what it then does.
+
+On six virtual machines at 8398fcd, five of which held one seat of every arc, the power was cut five times to all n directories and five times
+to one, each 1 to 73 ms after an acknowledgement. After 16,366 acknowledgements, all 160 fetches by new clients gave the last or a later one,
+while every file that was left unsynced lost its contents. The [outside check](../docs/promises.md) cuts power too.

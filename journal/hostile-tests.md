@@ -73,3 +73,20 @@ To see each target fail, I removed one check for each:
 
 All targets are one program, built with Clang 16 from a list of about 100 files: 7 CPU-minutes.
 Linking the layers would be easier to keep up, but would compile much that no target reaches.
+
+## Runs with stalled readers
+
+This is the detail behind [hostile-tests.md](../docs/hostile-tests.md), as it stood shortly before 0.4.0.
+
+`scripts/rig run stalled-readers` times one-byte chat on 12 relays with no added delay. One client
+and one host carry both the chat and 100 stalled downloads. These three runs at 7458654, side by side, were timed through
+SOCKS, whereas the scenario's chat is inside the client's process:
+
+| | Calm | Stalled, first sample | Stalled, last sample | Calm again |
+|---|---|---|---|---|
+| Chat's p99, ms | 3.3, 3.4, 3.3 | 2.8, 2.7, 2.5 | 2.9, 2.8, 2.8 | 2.6, 2.7, 2.7 |
+| Client, MiB | 8 | 146 to 151 | 147 to 151 | 10 |
+
+The host stays under 13 MiB, and each relay under 10. In four runs of an earlier build on a busy
+machine, the stalled p99 was 0.6 to 1.44 times the calm one, and 2.2 times in the one run where the
+load was two to three times the cores.

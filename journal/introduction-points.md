@@ -63,3 +63,14 @@ The host asks the kernel: `sock_diag` for a loopback port, and for a Unix socket
 which a live stream socket refuses with its own error. The backend notices neither. A backend that
 the kernel cannot show (another machine, or address translation) gets one empty connection when it
 is first found up, and is otherwise judged by visitors' connections.
+
+## The constants of keeping points
+
+This is the detail behind [protocol/introduction.md](../docs/protocol/introduction.md), as it stood shortly before 0.4.0.
+
+| | |
+|---|---|
+| Number | 3, and up to 7 (4 for a private service). It grows at once to give each point under 300 introductions a second, and under one for each 16 kB/s of its relay's weight; and by one for each 5 s in which the host is full. 3 again after 30 calm minutes |
+| Broken circuit | Registered again at once; after repeated breaks, with pauses that grow to 30 s, until the host's own network has been away and come back |
+| Pace of a host's dials | For each colour, 8 new services are on the way to their first points at once, and 8 points between dial and registration. While others wait, each that ends adds a place, up to 1,024, or takes one away if the guard is strained: down to 8 for work that goes first, and to 1 for the rest. A dial gives up its place after 1 s behind a calm guard. A service with no working point goes first (one dial at a time), as does one with an introduction every 10 s or more often. The rest join the line one each 40 ms, after a burst of 64, where a new point counts as six, and then within two and a half [spreads](../docs/protocol/roster.md#following) at random. That last wait is not for a first dial to a seat, or while a client is being shut out. A service that goes first for its introductions mends a point at a seat within an eighth of a spread of its next review |
+| Relay marked down | Replaced at once. A service that does not go first, and has another point to use, keeps it for five sixths of a [spread](../docs/protocol/roster.md#following) in case it comes back, or until it has had no registered point for 10 s |

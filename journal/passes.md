@@ -211,3 +211,23 @@ Still open:
 | A visit waits for a short pool; a host's scarce stems | 97; 97 | | These runs hardly reach them |
 
 Rules that are each within noise were not so together, so none was deleted.
+
+## Nine scenarios before the probe budget
+
+This is the detail behind [overload.md](../docs/overload.md), as it stood shortly before 0.4.0.
+
+These are one run each of `scripts/simulate NAME --seed 101`, at 78fb0d31, before relays had a probe budget. None collapses for good, but **only the first meets all its goals.**
+
+| Scenario | Served | Afterwards | Broken promises |
+|---|---|---|---|
+| `steady180-packets` | All, with a p99 of 1.2 s | | None |
+| `surge5-packets` | 177 a second, of a capacity of 180 | All from 20 s after, with a p99 of up to 2.3 s | None |
+| `steady220-relay-cpu` | 74% | | 30 false errors |
+| `surge2-relay-cpu` | 178 a second | 99.4% from 30 s after | 33 false errors |
+| `cut-packets` | 97.7%; 81% in the worst 10 s | 99.98% | 2 false errors |
+| `cut-relay-cpu` | 61%; 65% before the cut | 76% | 97 false errors |
+| `silent10-packets` | 99.8% | A p99 of up to 4.6 s for 80 s | None |
+| `silent30-packets` | 91% | 99.6%, with a p99 of over 5 s for nearly 3 minutes | None |
+| `restart-relays-packets` | 83% | 99.6% from 80 s into the run | 5 false errors, and 10 owed fetches failed |
+
+Most false errors on slow relays are `not_found`, for services that are still waiting to publish. [The journal](passes.md) has what each rule is worth, and runs on real processes.

@@ -226,3 +226,86 @@ We ran it once, at 3a06dbfe, with BBR. The hypervisor saw 90% of the median mach
 - Our first suspect is the measuring of relays, which was on, with all 1,000 unmeasured. Each authority sent 10 MB/s, and each worker 9.
   If a test's bytes cross six relays, they were over 40% of the workers'. We made no run without it.
 - The checker again judged none of the flood's replies, though all 36,956 were served. The rig itself was up to 1.4 s late.
+
+## The two runs in full
+
+This is the detail behind [scale.md](../docs/scale.md), as it stood shortly before 0.4.0.
+
+Each was made once, on virtual machines 50 ms apart, with 10-minute periods. Workers had four cores, and
+each authority had one. Traffic between the machines went through tunnels in user space, which took more
+CPU than Lanternhouse did. Their processors can differ in speed by a factor of two.
+
+| | The whole target | A tenth |
+|---|---|---|
+| Scenario and commit | `scale`, `9bdbfba` | `scale:tenth`, `ef45912` |
+| Machines; workers among them | 304; 299 | 35; 30 |
+| Traffic | 850 s, stopped early | 900 s |
+| Rollovers | At 250 s | At 20 and 620 s |
+| Relays replaced, about half of them silently | 37 | 4 |
+| Cut off for two minutes, while services were publishing | 9 workers, at 594 s | 1 worker, at 370 s |
+| Report | [Summary](scale/full.json), [slices](scale/full.csv) | [Summary](scale/tenth.json), [slices](scale/tenth.csv), [plot](scale/tenth.png) |
+
+![Wait, failures, publishing and CPU at the whole target](scale/full.png)
+
+Times are to the first byte, and a failure is infinite. The [groups](../docs/scale.md#running-it) are defined below.
+
+| | Goal | Whole target, before the cut | Whole target, all of the run | A tenth, all of the run |
+|---|---|---|---|---|
+| Visits | | 5,902,456 | 8,353,030 | 869,087 |
+| Success | 99.9% | 99.9996% | **72.7%** | 99.994% |
+| p50; p99, s | 2 for p99 | 1.01; 1.22 | 1.04; **infinite** | 0.95; 1.14 |
+| Worst slice's p99 before the cut, s | 3 | 1.37 | | **3.01** |
+| Recovery from the cut, s | 60 | | **Never** | 20 |
+| Success of `rare` | 99% | 100% | **72.9%** | 99.997% |
+| Success of `wrong_clock` | 99% | 99.9996% | **72.7%** | 99.995% |
+| Success of `flooded` | 99% | 100% | **71.9%** | 99.989% |
+| Success of `witnessed` | | 100% | 73.6% | 100% |
+| Wrong bytes | 0 | 0 | 0 | 0 |
+| Violations found by the [history checker](../docs/faults.md) | 0 | 0 | **5,064 failed fetches** of 23,107 owed | 0 of 2,696 owed |
+
+- The tenth's 3.01 s is in the slice that ended at the instant of the cut, whose last visits were still
+  under way. It holds 51 of that run's 54 failures. The slices before it had at most 1.47 s.
+- All 23 failures before the whole target's cut were resets, on visits to the 100 most popular services.
+  A request that crossed a host's closing of an idle session ended so, at [about that rate](session-endings.md#making-room).
+  Such a request is now served, which has not been run at this size.
+- The flood's own count is written when it ends, so the whole target has none. In the tenth, all 75,597
+  introductions were served.
+
+| A machine's share in use: median; busiest | The whole target | A tenth |
+|---|---|---|
+| CPU before the cut, measured by the hypervisor over half a minute | 88%; 99% | 82%; 93% |
+| CPU just after the cut, by the hypervisor | 100%; 100% | 92%; 98% |
+| CPU before the cut, as the machines saw it | 61%; 91% | 51%; 72% |
+| Memory, by the hypervisor | 11%; 15% | 7%; 11% |
+
+These are from the whole target before its cut. In the collapse an idle client reached 11.1 MiB and a
+relay 88.5. A star marks two runs of two minutes on one machine, with
+3,000 relays, 2,000 services, 500 clients and 20 visits a second; there a service's memory is its host's, less
+that of a host with one service.
+
+At the whole target the tunnels had little room left before the cut, and the retries and repairs after it filled them. On a
+sampled worker, TCP's round trips then were 0.9 s at the median and 3.5 s at the 90th percentile. Good
+links were closed for their silence and dialled again: that worker began 1,000 connections a second, and accepted 70 to 300.
+It was the same two minutes after the cut ended.
+
+Relays now [measure their lag](../docs/protocol/link.md#lag), keep their links under [one window](../docs/protocol/link.md#the-shared-window), and
+[refuse new circuits](../docs/protocol/overload.md) early. Hosts and idle clients hold back their upkeep. This tries that on one machine, with
+29 workers, 290 relays, 9,000 clients and 60 visits a second. A worker is cut off for 55 s, and the traffic ends 55 s after it returns.
+
+    sudo scripts/rig run collapse --set congestion=bbr --set machines.workers.packets=1900
+
+`packets` is how many each machine can send in a second, and calm traffic is about 900. The period is near 600 s, and
+services are publishing at the cut. Each had 8 AMD EPYC cores. Values separated by commas are separate runs.
+
+| Packets a second | Commit | Success in the worst 10 s | In the last 10 s | Owed fetches that failed, of about 600 | Recovery from the cut; from the return |
+|---|---|---|---|---|---|
+| No limit | d383c3b | 100% | 100% | 0 | 20 s; 25 s |
+| 1,900 | 57bfe26, with no window | 0 | 0 | 213 | None |
+| 1,900 | d383c3b | 91, 85, 99% | 98, 100, 99% | 0, 0, 0 | 30 s in the third; **none** |
+| 1,600 | d383c3b | **2, 16%** | **54, 86%** | **163, 58** | **None** |
+
+Release 0.3.0 spends far fewer packets on repairs. At 1,600, with cubic, three real runs served every visit and failed no owed fetch.
+One missed the goal for p99, with 2.13 s.
+[The simulation](../docs/simulation.md#against-real-processes) has three more.
+In the runs above, the target's goals hold only with no limit. At 1,900 most visits are served, many of them 10 to 25 s late, and at 1,600 the network was still
+climbing back when the run ended. **The machines of the full run had less room than that**, so a repeat needs more of them, or a smaller surge.

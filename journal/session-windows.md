@@ -93,3 +93,30 @@ A player reads as fast as it can, which earns a large window, and then pauses wi
 
 The report of 743 MB for 4,000 sessions suggested that sessions were dear. They are not: 4,000 idle ones take 34 MB. So it was probably a full budget, and the unused ends of chunks that grew fourfold.
 Once memory is short, a chunk now adds an eighth. That case was not measured again.
+
+## The constants of promises and windows
+
+This is the detail behind [protocol/session.md](../docs/protocol/session.md), as it stood shortly before 0.4.0.
+
+An Open is *awaited* unless the greeting or a Promise promised its stream, in which case the client has already
+answered its application. The host keeps a file for a promised stream for 10 s, and such an Open uses up the oldest. It promises only while
+the backend has no queue, memory is not short, and less than half of its free files are so kept. An Ask that is not awaited also needs 512 files free, and half of its limit. For each
+eight streams that a service has, it leaves one free file to the host's other services. A Reset before Opened
+means that none of the stream's bytes were delivered.
+
+A dial that finds the backend's backlog full, or gets no answer in 250 ms and twice the last dial's
+time, joins a queue, and so do all later ones. One at a time is tried, and one more with each success.
+An awaited Open is refused as busy after 15 s there, or at once if the host has no file for it. Any other
+waits until the backend has taken no connection for 60 s.
+
+The rest is this implementation's choice. A receiver gives credit for each 128 KiB that its application
+reads, up to a window of four times what it read in the last round trip, and lets it wait 4 ms for company. A sender may hold four times its
+unacknowledged records plus twice those last acknowledged, and at least 1,088 KiB. But once it has timed its path, it holds no more than
+that delivers in a round trip and 2 s, or 64 KiB if that is more. Before then one window may stand in the
+relays' queues, so on a line under about 400 kbit/s a call behind it is told `busy` after 29 s.
+
+One budget of 512 MiB, or a client's `--memory`, covers all of a process's unread and unacknowledged data. A window grows to at
+most a quarter of what is free in the budget's first half. Past half of it, each stream that gets data is asked to hold
+back, which leaves it 128 KiB, or what its reader earns once memory is free again. About 2,300 full streams then fit. If the data
+held passes the budget, a buffer is dropped, which resets its stream or ends its session. It is the one that has gone longest
+without turning over, in the session that holds most, of the service that holds most.

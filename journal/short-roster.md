@@ -66,3 +66,27 @@ These are of 07cf88ba with visits on the settled ring. That has admission, nine 
 - A follower over 256 entries behind gets headers again, since each step costs it a hash of the roster. A digest over buckets of relays would lift that, and nodes that sleep will want it.
 - 27 cells in ten minutes is 120 MB a month. The count follows the settling delay, since either guard alone must beat it. With a delay of 5 minutes there would be 5 answers, and the bytes of churn, twice, would be the floor.
   Below that, one guard must send only its head.
+
+## The timings of following
+
+This is the detail behind [protocol/roster.md](../docs/protocol/roster.md), as it stood shortly before 0.4.0.
+
+A follower whose answer is cut short names the update's height and the parts that it has, when it next asks the same source. It does so only if that head is signed.
+The server goes on from there if it still has the update, and otherwise starts at part 0. It keeps one for at least 3 minutes after its last use, but at most 8 snapshots and 64 others.
+On its link, a long answer [yields](../docs/protocol/link.md) to quiet channels as any bulk does.
+
+An `Ask` with a `rest`, in milliseconds, is a *standing order*. After each answer the server waits that long, or up to a
+sixteenth more, and then acts as if asked again from its own head. News that comes after that waits a random part of the rest. Entries that change nothing but the time wait until 20 s
+after the order's last answer. A client or host gives one once its time is confirmed, and opens a new channel to change it.
+Its pace never depends on visits, which the guard of the other colour would see. One fault changes it: when at least three relays with a role, and from a hundredth to a twentieth of such relays' weight, have been marked
+down within 10 s, the server ends each rest after 1 to 6 s, or up to 70 ms for each follower if that is more, and draws the next from half its length up. It does so once a minute at most, and not while it has 40 ms of [lag](../docs/protocol/link.md#lag).
+
+The longest rest leaves either guard alone time to bring an entry before it is [settled](../docs/protocol/circuit.md#the-settled-roster). An answer is one cell, with four authorities,
+while a rest's entries take under 660 bytes. Two bytes a relay then fit a loss of some hundreds in the cells that a calm network sends anyway.
+
+A follower moves to its next source after a bad update, after 4 s without a first answer or 14 s
+without news that is due, or when the newest entry is *stale*: over 45 s old, and over 25 s more than its rest. A relay also moves 2 s after a
+third party has said that there is news, and while its time is confirmed, 4 s after an answer's first part. A client or host never leaves one colour for the other.
+
+When all its sources have failed it pauses for 0.1 s, doubling to 2 s. A client's goes on to 1.5 ms times the square of the number of relays, up to 2 minutes, and is at least an eighth of that. A client's *spread* is
+1 s with 24 relays, 7.5 s with 40, and 2 minutes from 80 on. A visit ends the pause if no source has answered since the start, and a client's ends when a guard of the same colour answers a circuit.

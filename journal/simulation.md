@@ -181,3 +181,29 @@ happens again on each of seven links. The traffic's 10 kB page lay between the t
 
 So the first frame of each write now has at most four cells, which costs 65 bytes for a longer write. By itself, on seed 1, that took the p99 of `calm` from
 1.08 to 0.75 s. In `lossy` it took the p50 from 0.91 to 0.79 s and the p99 from 1.45 to 1.22, for 4% more packets. No other size was tried.
+
+## The collapse and the largest runs
+
+This is the detail behind [simulation.md](../docs/simulation.md), as it stood shortly before 0.4.0.
+
+It reproduces [the collapse](../docs/scale.md#the-next-bottleneck), whose real figures are on that page. These are seeds 1 to 3 at eee2095.
+
+| | Success in the worst 10 s | In the last 10 s | Owed fetches that failed | Last slice with a p99 over 2 s, after the cut; after the return |
+|---|---|---|---|---|
+| `collapse` | 8, 2, 2% | 84, 74, 83% | 33, 64, 53 | It does not recover |
+| `recovery` | 100% | 100% | 0 | Ends at 20 s; at 25 s |
+
+Today `collapse` serves all but one of 38,444 visits on those seeds, and no owed fetch fails. Seed 1 misses the goal for p99 in one slice, with 2.3 s.
+On release 0.3.0, from 45 s after the return, `collapse-small` serves every visit on fifteen of seeds 61 to 76, and 98.8% on seed 73. Three real runs served every one.
+During the cut it serves about 60%. [The journal](bugs/collapse-small.md) has both.
+
+`large` is 3,000 relays, 150,000 clients, 40,000 services and five minutes of 1,000 visits a second. Its goal is 20 minutes and 32 GiB.
+Each is one run, on 32 AMD EPYC cores with 125 GiB.
+
+| | Commit | Threads | Time | CPU | Memory |
+|---|---|---|---|---|---|
+| `large`, beside other work | c43b1b8 | 8 | 10.6 min | 64 min | 31.8 GiB |
+| `large`, with larger idle sockets | ab3d2b4 | 32 | 3.5 min | 66 min | **32.3 GiB** |
+| 600,000 clients, 160,000 services and 30 s of 4,000 visits a second, with no shared rosters | e32b7d2 | 32 | 3.1 min | 85 min | 91 GiB |
+
+All served every visit. Memory is the limit, so that machine holds about 0.4 of the target. `medium` takes about 4 CPU minutes and 4 GiB.
