@@ -106,3 +106,13 @@ We tried three ways to win back the deep overload, with slow relays at 150 a sec
 - **Noise NN is gone.** It made later first hops cheaper, and there are none now.
 - **A fresh agreement with each pinned hop inside the fork** would add no crossing, and remove the hour in which a stolen
   chain opens later forks. But it means 18 handshakes, and a quarter more work for a host.
+
+## One hop at a time, with a separate key at each
+
+This is the detail behind [protocol/trunks.md](../docs/protocol/trunks.md), as it stood shortly before 0.4.0.
+
+| The rule | With forks |
+|---|---|
+| A circuit is built one hop at a time | Each hop's secret is agreed through the hops before it, once those stand. A relay learns the next only from a request under its own key |
+| A separate key is agreed at each hop | Each hop has a forward-secret agreement with the origin, and each circuit has its own keys at each hop. No hop can work out another's, or one circuit's from another's |
+| What differs | A pinned hop agrees once for a trunk, and not once for a circuit. So it knows that the trunk's forks have one origin. And whoever copies a trunk's chain from either end's memory can open that hop's layer of its later forks, for an hour at most, but not of earlier ones |

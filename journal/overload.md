@@ -98,3 +98,32 @@ and 391, 388 and 434 with clients.
 Two single runs differ between 5a5fefc and d383c3b, on unequally loaded machines. After the freeze of all relays, visits that got `offline` fell
 from 383 of 3,055 to none. In the run of 90 s with relays starved, errors other than `overloaded` and `busy` rose from 0.4% of the visits served
 to 3.9%, while those served rose from 115 a second to 165.
+
+## The benchmark's runs in full
+
+This is the detail behind [overload.md](../docs/overload.md), as it stood shortly before 0.4.0.
+
+Each run offers a burst of 14 s to a network in which one role is held to one core. The figures are of three
+runs at d383c3b, before guards admitted visits. [The journal](overload.md#beside-the-build-without-overload-control) compares a build without overload control.
+
+| Starved | Offered a second | Served a second | First byte p50, s | p99, s | Back to normal after, s | Hop handshakes for each served |
+|---|---|---|---|---|---|---|
+| Relays | 400 | 276, 255, 257 | 3.9, 4.1, 4.2 | 19, 20, 20 | 10, 10, 12 | 34, 36, 35 |
+| Hosts | 400 | 324, 335, 280 | 2.0, 1.4, 2.7 | 8.1, 7.9, 8.6 | 6, 6, 8 | 40, 36, 49 |
+| Clients | 600 | 448, 453, 395 | 1.0, 1.0, 1.0 | 8.4, 8.0, 8.5 | At once | 20, 21, 20 |
+
+Every visit that was not served got `overloaded` or `busy`, but for one reset.
+
+*Served* counts the burst's visits that got their page, however late, so it is more than the core can keep up.
+In one run of 90 s, starved relays served 165 visits a second from the 20th second on, and starved clients 539.
+With relays starved, 3.9% as many visits as were served ended in another error, mostly `timeout` or `no_quorum`.
+
+- After all relays had been frozen for 10 s, and came back on one core, all but one of 3,012 visits were served, the slowest 1% after over 16 s.
+  It took 6 s to be back to normal (one run).
+
+The figures above were taken behind a delay proxy, with BBR. Times and handshakes are over the whole run, and times are of visits that
+were served, whereas the rig counts a failure as infinite. *Back to normal* is the first step after the
+burst from which every step served 95% of its visits, with a p90 under 2 s.
+
+The machine was a KVM guest with 32 AMD EPYC cores (family 26), of which the benchmark had 12. Other work, meant for the other
+cores, kept the load average at 20 to 58.

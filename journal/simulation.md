@@ -207,3 +207,22 @@ Each is one run, on 32 AMD EPYC cores with 125 GiB.
 | 600,000 clients, 160,000 services and 30 s of 4,000 visits a second, with no shared rosters | e32b7d2 | 32 | 3.1 min | 85 min | 91 GiB |
 
 All served every visit. Memory is the limit, so that machine holds about 0.4 of the target. `medium` takes about 4 CPU minutes and 4 GiB.
+
+## Beside real processes, seed by seed
+
+This is the detail behind [simulation.md](../docs/simulation.md), as it stood shortly before 0.4.0.
+
+Each cell is seeds 1, 2 and 3 of `scripts/simulate NAME` or of [`scripts/rig run NAME`](../docs/rig.md), at ab3d2b4, on 32 AMD EPYC
+cores. The six real runs went side by side. The rig rounds waits up to 10 ms, and its switch was 0.3 ms late with each packet.
+
+| | Real | Simulated | Difference of the means |
+|---|---|---|---|
+| `calm`: p50, s | 0.74, 0.72, 0.72 | 0.73, 0.70, 0.73 | −1% |
+| p99, s | 0.77, 0.77, 0.77 | 0.75, 0.75, 0.74 | −3% |
+| Packets for a visit | 311, 290, 313 | 310, 288, 300 | −2% |
+| CPU for a visit, ms | 17.7, 17.5, 18.0 | 9.1, 8.9, 9.1 | **−49%** |
+| `lossy`: p50, s | 0.80, 0.81, 0.80 | 0.79, 0.78, 0.79 | −2% |
+| p99, s | 2.04, 1.54, 1.50 | 1.22, 1.36, 1.22 | **−25%** |
+| 1 MB, p50, s | 5.9, 5.2, 5.1 | 4.9, 5.1, 4.9 | −9% |
+| Packets for a visit | 1,170, 1,212, 1,158 | 1,133, 1,108, 1,174 | −4% |
+| Segments sent again | 2,291, 2,496, 2,395 | 2,434, 2,210, 2,416 | −2% |

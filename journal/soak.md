@@ -97,3 +97,22 @@ before it rose to 6.6. The judge failed it for that, for the failed work, and fo
 
 A try for 0.3.0, with one service on each host and the usual rate, proved nothing either. It had one core of a machine whose load
 reached 62, so 14% of visits were `overloaded`, and we stopped it after about 22 minutes. One relay had gone from 34 open files to 40, which was not traced.
+
+## The run that passed
+
+This is the detail behind [soak.md](../docs/soak.md), as it stood shortly before 0.4.0.
+
+**The soak passes.** This is one run at commit 8398fcd, on 2 AMD EPYC virtual CPUs that another soak shared for half of it.
+All 90,804 visits, 8,963 streams and 17,976 misses went as they should, through 295 changes, and no daemon
+ended by itself. The journal has [other runs](soak.md#the-runs).
+
+Each cell has the medians of the middle and last thirds, for the daemon of that role that rose most.
+
+| Role | Memory, MiB | Open files | Disk, MiB |
+|---|---|---|---|
+| Authority | 0.94, 0.94 | 38, 38 | 0.01, 0.01 |
+| Relay | 2.08, 2.14 | 43, 43 | 0.09, 0.11 |
+| Client | 2.76, 2.74 | 21, 22 | 0.01, 0.01 |
+| Host | 4.04, 4.07 | 13, 13 | 0.01, 0.01 |
+
+The relays held 334 descriptors in both.
