@@ -29,6 +29,7 @@ class Code(IntEnum):
     OVERLOADED = -113
     UPGRADE = -114
     ASLEEP = -115
+    RETIRED = -116
 
 
 class Error(OSError):

@@ -56,7 +56,8 @@ enum lh_error {
   LH_CLIENT_FULL = -112,
   LH_OVERLOADED = -113,
   LH_UPGRADE = -114,
-  LH_ASLEEP = -115
+  LH_ASLEEP = -115,
+  LH_RETIRED = -116
 };
 
 const char* lh_version(void);

@@ -36,6 +36,7 @@ constexpr auto kNames = std::to_array<Named>({
     {LH_OVERLOADED, "overloaded"},
     {LH_UPGRADE, "upgrade"},
     {LH_ASLEEP, "asleep"},
+    {LH_RETIRED, "retired"},
 });
 
 lh_error error_of(Fault fault) {

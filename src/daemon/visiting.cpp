@@ -59,6 +59,7 @@ Json failure_json(const Failure& failure) {
   Json answer = lh::failure(info.name, failure.message());
   answer["advice"] = info.advice;
   if (failure.fault == Fault::kBusy) answer["retry_after"] = failure.retry_after.count();
+  if (!failure.moved_to.empty()) answer["moved_to"] = failure.moved_to;
   return answer;
 }
 

@@ -56,6 +56,10 @@ constexpr std::array<FaultInfo, static_cast<std::size_t>(Fault::kMaxValue) + 1> 
     {"asleep", 0x03, 0x03, 503, "Lanternhouse is asleep",
      "This client has been put to sleep, so it contacted nobody.",
      "Run 'lanternhouse wake', and try again."},
+    {"retired", 0x04, 0x04, 410, "This address has been retired",
+     "The holder of this address's key has ended it.",
+     "Stop using it. Before you trust another in its place, confirm that one with the people who "
+     "run the service, by some other way."},
 }};
 
 }  // namespace
@@ -64,6 +68,7 @@ const FaultInfo& describe(Fault fault) { return kFaults[static_cast<std::size_t>
 
 std::string Failure::public_message() const {
   const std::string meaning(describe(fault).meaning);
+  if (!moved_to.empty()) return meaning + " The notice names " + moved_to + " in its place.";
   return detail.empty() ? meaning : meaning + " " + detail;
 }
 

@@ -26,7 +26,8 @@ enum class Fault : std::uint8_t {
   kOverloaded,
   kUpgrade,
   kAsleep,
-  kMaxValue = kAsleep,
+  kRetired,
+  kMaxValue = kRetired,
 };
 
 // How one fault is told through SOCKS, HTTP and JSON. docs/errors.md lists the same table.
@@ -52,8 +53,11 @@ struct Failure {
   std::chrono::seconds retry_after{};
   // Whole sentences about the request. They never hold an address.
   std::string detail;
+  // With kRetired: the address that the notice names, if any. It is for people to read, and is
+  // never followed, since a thief of the identity key can name one too.
+  std::string moved_to;
 
-  // The meaning, then the detail.
+  // The meaning, then the detail or the new address.
   std::string public_message() const;
   // And then the trouble.
   std::string message() const;

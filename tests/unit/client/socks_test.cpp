@@ -109,7 +109,8 @@ TEST(Faults, HaveTheDocumentedCodes) {
       {Fault::kClientFull, "client_full", 1, 1, 503},
       {Fault::kOverloaded, "overloaded", 1, 1, 503},
       {Fault::kUpgrade, "upgrade", 1, 1, 502},
-      {Fault::kAsleep, "asleep", 3, 3, 503}};
+      {Fault::kAsleep, "asleep", 3, 3, 503},
+      {Fault::kRetired, "retired", 4, 4, 410}};
   for (const auto& [fault, name, socks, extended, http] : table) {
     EXPECT_EQ(describe(fault).name, name);
     EXPECT_EQ(Socks().refusal({fault})[1], socks) << name;
