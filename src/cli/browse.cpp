@@ -20,9 +20,16 @@
 namespace lh {
 namespace {
 
-// The address is checked here, so that a browser never takes a mistyped one for a search.
+// Empty for an address. That is checked here, and a name by the client, so that a browser never
+// takes a mistyped one for a search.
+std::string name_in(const Setting& typed) {
+  std::string host = address_request("", typed).value("address", "");
+  if (parse_name(host)) return host;
+  require_address(host);
+  return "";
+}
+
 std::string url_of(const Setting& typed) {
-  require_address(address_request("", typed).value("address", ""));
   const std::string text(trimmed(typed.text()));
   const bool has_scheme =
       typed.word().starts_with("http://") || typed.word().starts_with("https://");
@@ -67,11 +74,12 @@ class OwnClient {
 void silence_errors() { dup2(open("/dev/null", O_WRONLY | O_CLOEXEC), STDERR_FILENO); }
 
 int run_browse(const Arguments& arguments) {
+  const std::string name = name_in(arguments["address"]);
   const std::string url = url_of(arguments["address"]);
   const Path program = find_browser(arguments.find("browser"));
   SystemLoop loop;
   const auto enclosure = Enclosure::make(Enclosure::Kind::kNetwork);
-  Door door(loop, arguments["state"].path(), Door::Kind::kHttpProxy);
+  Door door(loop, arguments["state"].path(), Door::Kind::kHttpProxy, name);
   const auto admit = [&](std::unique_ptr<Socket> socket) {
     door.admit(pipe_of(std::move(socket)));
   };
@@ -125,7 +133,7 @@ Command browse_command() {
       .example = "lanternhouse browse --network network.toml ADDRESS",
       .options = {{.name = "address",
                    .placeholder = "ADDRESS",
-                   .help = "The site's .lantern address, or a URL there",
+                   .help = "The site's .lantern address or name, or a URL there",
                    .kind = Option::kOperand,
                    .required = true},
                   {"browser", "PROGRAM", "Firefox or Chromium (default: the first that is found)"},

@@ -40,7 +40,7 @@ Command check_command() {
           .example = "lanternhouse check --state ./client ADDRESS:80",
           .options = {{.name = "address",
                        .placeholder = "ADDRESS[:PORT]",
-                       .help = "The service, and a port to connect to as well",
+                       .help = "The service's address or name, and a port to connect to as well",
                        .kind = Option::kOperand,
                        .required = true},
                       state_option("client"),

@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "cli/commands.h"
+#include "client/list_download.h"
 #include "daemon/daemon.h"
 #include "daemon/serve_config.h"
 #include "daemon/sleep.h"
@@ -26,6 +27,21 @@ std::optional<Endpoint> listening_at(const Setting& setting) {
   return application_endpoint(setting);
 }
 
+// Each has an identity of its own, so it shares nothing with a visit or with another download.
+ListFollower::Download downloads_by(Client& client) {
+  return [&client](const ServiceKey& publisher, ListFollower::Downloaded done) {
+    const Visitor visitor{client.origin().random().draw<Digest>(), publisher};
+    auto download = std::make_shared<ListDownload>(client.origin().loop(), std::move(done));
+    download->start(client.connect({visitor, ListDownload::kPort}), publisher);
+    return download;
+  };
+}
+
+// An hour, unless the network's periods are shorter than usual, as a test network's may be.
+Duration gap_between_lists(const NetworkFile& network) {
+  return std::min<Duration>(Duration(network.parameters.period) / 4, 1h);
+}
+
 int run_client(const Arguments& arguments) {
   const AccessSettings settings = read_access(arguments);
   Client::Options options{
@@ -40,7 +56,7 @@ int run_client(const Arguments& arguments) {
   for (const Setting& user : arguments.all("keys-for")) {
     options.key_users.push_back(user.word() == "anyone" ? kUnknownUser : user.user());
   }
-  std::vector<std::pair<Endpoint, Destination>> routes;
+  std::vector<std::pair<Endpoint, wire::DoorRequest>> routes;
   for (const Setting& forward : arguments.all("forward")) {
     const auto [local, target] = forward.pair("HOST:PORT=ADDRESS:PORT");
     routes.emplace_back(application_endpoint(local), read_destination(target));
@@ -64,13 +80,18 @@ int run_client(const Arguments& arguments) {
   node::Node node(daemon.loop(), daemon.state(), settings);
   Client& client = node.start_client(daemon.state(), options);
   client.on_ready = [&] { daemon.print("ready"); };
+  NameStore names(daemon.loop(), daemon.state());
+  client.set_names(std::bind_front(&NameStore::resolve, &names));
+  ListFollower lists(daemon.loop(), client.origin().random(), names, downloads_by(client),
+                     gap_between_lists(options.origin.network));
+  answer_names(daemon.control(), names, lists);
   answer_fetches(daemon.control(), client);
   answer_checks(daemon.control(), client);
   answer_address_numbers(daemon.control(), daemon.loop(), client);
   const Task stop = [&] { daemon.loop().stop(); };
   Timer unused(daemon.loop());
   if (ends_unused) unused.start(kLongestUnused, stop);
-  answer_doors(daemon.control(), daemon.loop(), client, [&](std::size_t open) {
+  answer_doors(daemon.control(), daemon.loop(), client, lists, [&](std::size_t open) {
     ends_unused&& open == 0 ? unused.start(0s, stop) : unused.stop();
   });
   std::list<Proxy> proxies;

@@ -95,7 +95,8 @@ class StandardPipe final : public Pipe {
 };
 
 // A signal kills it, which resets the stream.
-int carry_standard_streams(SystemLoop& loop, const Path& state, const Destination& destination) {
+int carry_standard_streams(SystemLoop& loop, const Path& state,
+                           const wire::DoorRequest& destination) {
   ReadState input = ReadState::kRead;
   Door door(loop, state, Door::Kind::kStreams);
   door.require_client();
@@ -111,7 +112,7 @@ int carry_standard_streams(SystemLoop& loop, const Path& state, const Destinatio
 }
 
 int run_connect(const Arguments& arguments) {
-  const Destination destination = read_destination(arguments["address"]);
+  const wire::DoorRequest destination = read_destination(arguments["address"]);
   const Path state = arguments["state"].path();
   const Setting* listen = arguments.find("listen");
   if (listen == nullptr) {
@@ -141,7 +142,7 @@ Command connect_command() {
               "lanternhouse connect ADDRESS:5432 --listen 127.0.0.1:15432",
           .options = {{.name = "address",
                        .placeholder = "ADDRESS:PORT",
-                       .help = "The service, and its port",
+                       .help = "The service's address or name, and its port",
                        .kind = Option::kOperand,
                        .required = true},
                       {"listen", "HOST:PORT", "Forward each connection to this local port"},

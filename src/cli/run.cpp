@@ -171,14 +171,16 @@ int run_program(const Arguments& arguments) {
   streams.emplace(loop, *enclosure);
   BorrowedNumbers numbers(loop, arguments["state"].path());
   AddressBook book([&] { return numbers.next(); });
-  NameServer name_server(loop, enclosure->open_socket(AF_INET, SOCK_DGRAM), book);
+  RemoteResolver names(loop, arguments["state"].path());
+  NameServer name_server(loop, enclosure->open_socket(AF_INET, SOCK_DGRAM), book, names);
   numbers.on_more = [&] { name_server.answer_waiting(); };
   const auto listener = enclosure->listen(loop, [&](std::unique_ptr<Socket> socket) {
     const Endpoint meant = meant_by(*socket);
     const ServiceKey* service = book.service_at(load<std::uint32_t>(ByteSpan(meant.ip).last(4)));
     const UserId user = user_inside(*socket);
     auto pipe = streams->watch(std::move(socket), meant);
-    if (service != nullptr) door.admit(std::move(pipe), {{.service = *service}, meant.port, user});
+    if (service != nullptr)
+      door.admit(std::move(pipe), {format_address(*service), meant.port, user});
   });
   lay_routes(*enclosure, name_server.port(), listener->endpoint().port);
   PrivateMounts mounts(loop, *enclosure, kept);

@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "base/log.h"
 #include "cli/commands.h"
+#include "cli/request_command.h"
 #include "control/ask.h"
 #include "crypto/address.h"
 #include "crypto/key_file.h"
@@ -18,10 +19,6 @@
 
 namespace lh {
 namespace {
-
-Option operand(std::string name, std::string placeholder, std::string help) {
-  return {std::move(name), std::move(placeholder), std::move(help), Option::kOperand, "", true};
-}
 
 Option name_operand() { return operand("name", "NAME", "The service"); }
 Option client_operand() { return operand("client", "CLIENT", "Your name for the client"); }
@@ -36,17 +33,9 @@ Secret require_key(const Path& file) {
 Command request_command(const std::string& verb, std::string summary, const std::string& example,
                         const std::vector<Option>& operands,
                         const std::function<std::string(const Json&)>& describe = {}) {
-  std::vector<Option> options = operands;
-  options.insert(options.end(), {state_option("host"), json_option()});
-  return {.name = "service " + verb,
-          .summary = std::move(summary),
-          .example = fmt::format("lanternhouse service {} --state ./host{}", verb, example),
-          .options = options,
-          .run = [=](const Arguments& arguments) {
-            Json request{{"command", verb}};
-            for (const Option& field : operands) request[field.name] = arguments[field.name].text();
-            return print_answer(arguments, ask(arguments["state"].path(), request), describe);
-          }};
+  return asking({"service " + verb, std::move(summary),
+                 fmt::format("lanternhouse service {} --state ./host{}", verb, example), operands},
+                "host", verb, describe);
 }
 
 Json add_request(const Arguments& arguments) {

@@ -45,7 +45,17 @@ void Client::listen(std::optional<Proxy>& proxy, const std::optional<Endpoint>& 
 }
 
 Proxy::Options Client::proxy_options() {
-  return {.next_number = [this] { return address_numbers_.take(1); }};
+  const auto names_for = [this](std::optional<UserId> user) -> Resolver {
+    if (is_trusted(user)) return names_;
+    return [](const NameParts& /*name*/) { return std::nullopt; };
+  };
+  return {.next_number = [this] { return address_numbers_.take(1); }, .names_for = names_for};
+}
+
+bool Client::is_trusted(std::optional<UserId> user) const {
+  return is_owner_or_root(user) || std::ranges::any_of(key_users_, [&](UserId allowed) {
+           return allowed == user || allowed == kUnknownUser;
+         });
 }
 
 // Each user has sessions and descriptors of their own, or one could ride on what another's key
@@ -59,9 +69,7 @@ std::unique_ptr<Call> Client::connect(Destination destination) {
     // Two who are gone may have been two users.
     const Bytes name = *user == kGoneUser ? wire::encode(Random()()) : wire::encode(*user);
     visitor.identity = hash("user identity", {name, visitor.identity.bytes});
-    visitor.keyless = *user != 0 && std::ranges::none_of(key_users_, [&](UserId allowed) {
-      return allowed == *user || allowed == kUnknownUser;
-    });
+    visitor.keyless = !is_trusted(user);
   }
   return switchboard_.connect(destination);
 }

@@ -25,8 +25,8 @@ class Client {
     // learns that the service is public and, if it knows the address, the rendezvous point and
     // port.
     bool hello_in_lookup = false;
-    // Who may use its keys for private services, besides its owner and root. kUnknownUser stands
-    // for all.
+    // Who may use its names, and its keys for private services, besides its owner and root.
+    // kUnknownUser stands for all.
     std::vector<UserId> key_users;
     // It must outlive the client. Without one, each visit reads its key on the loop, which saves a
     // thread for each of a process's many clients.
@@ -45,6 +45,9 @@ class Client {
   std::unique_ptr<Call> connect(Destination destination);
   std::unique_ptr<Fetch> fetch(const ServiceKey& service);
   std::unique_ptr<Check> check(const ServiceKey& service, std::optional<std::uint16_t> port);
+  // Until this is called, it takes only addresses.
+  void set_names(Resolver names) { names_ = std::move(names); }
+  const Resolver& names() const { return names_; }
   // While it is, every new call fails at once.
   void set_asleep(bool asleep) { switchboard_.set_asleep(asleep); }
   OpenFiles& files() { return files_; }
@@ -58,8 +61,10 @@ class Client {
  private:
   void listen(std::optional<Proxy>& proxy, const std::optional<Endpoint>& endpoint,
               Proxy::MakeDialect make_dialect);
+  bool is_trusted(std::optional<UserId> user) const;
 
   std::vector<UserId> key_users_;
+  Resolver names_;
   const Keyring* keyring_;
   std::shared_ptr<SessionBudget> budget_;
   OpenFiles& files_;

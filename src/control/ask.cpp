@@ -98,7 +98,8 @@ int print_answer(const Arguments& arguments, const Json& answer,
   const bool json = arguments.flag("json");
   if (answer.contains("error")) {
     report_failure(answer, json);
-    return answer["error"] == "usage" || answer["error"] == "bad_address" ? 2 : 1;
+    const Json& error = answer["error"];
+    return error == "usage" || error == "bad_address" || error == "unknown_name" ? 2 : 1;
   }
   if (json) {
     print_line(json_line(answer));

@@ -5,12 +5,11 @@
 #include "base/error.h"
 #include "crypto/base32.h"
 #include "crypto/hash.h"
-#include "crypto/text.h"
+#include "crypto/suffix.h"
 
 namespace lh {
 namespace {
 
-constexpr std::string_view kSuffix = ".lantern";
 constexpr std::size_t kCharacters = 56;
 constexpr std::uint8_t kVersion = 1;
 
@@ -27,7 +26,7 @@ Packed pack(const ServiceKey& key, std::uint8_t version) {
 }  // namespace
 
 std::string format_address(const ServiceKey& key) {
-  return to_base32(pack(key, kVersion)).append(kSuffix);
+  return to_base32(pack(key, kVersion)).append(kLanternSuffix);
 }
 
 std::string_view describe(AddressError error) {
@@ -49,11 +48,9 @@ std::string_view describe(AddressError error) {
 }
 
 std::variant<ServiceKey, AddressError> parse_address(std::string_view text) {
-  const std::string lower = lower_case(trimmed(text));
-  std::string_view name = lower;
-  if (name.ends_with('.')) name.remove_suffix(1);
-  if (!name.ends_with(kSuffix)) return AddressError::kNotLantern;
-  name.remove_suffix(kSuffix.size());
+  const auto stem = lantern_stem(text);
+  if (!stem) return AddressError::kNotLantern;
+  std::string_view name = *stem;
   if (const std::size_t dot = name.rfind('.'); dot != std::string_view::npos) {
     name.remove_prefix(dot + 1);
   }

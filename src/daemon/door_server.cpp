@@ -29,8 +29,7 @@ class Forwarding final : public Dialect {
         !common_version({request.version, request.version}, wire::door_versions())) {
       return {.reply = copy_of(bytes_of(kTooOld)), .refused = true};
     }
-    // Only an address that has been checked may be blinded.
-    const auto checked = destination_of({}, format_address(request.service), request.port);
+    const auto checked = destination_of({}, request.host, request.port, names);
     if (const auto* failure = std::get_if<Failure>(&checked)) {
       return {.reply = refusal(*failure), .refused = true};
     }
@@ -68,34 +67,71 @@ class Forwarding final : public Dialect {
   std::optional<UserId> user_;
 };
 
+// What a door speaks, and the names that it knows.
+struct Terms {
+  Proxy::MakeDialect dialect;
+  Resolver names;
+  // For a browser that was opened by a name: where that led.
+  std::optional<ServiceKey> site;
+};
+
+// Nothing if the name is unknown. `site` is given if the door was open before, at another client.
+std::optional<Terms> browser_terms(const Resolver& all, const std::optional<NameParts>& name,
+                                   std::optional<ServiceKey> site) {
+  if (name && !site) site = all(*name);
+  if (name && !site) return std::nullopt;
+  const Resolver same_list = [all, name](const NameParts& wanted) {
+    return name && name->back() == wanted.back() ? all(wanted) : std::nullopt;
+  };
+  return Terms{[site] { return std::make_unique<HttpProxy>(site); }, same_list, site};
+}
+
+void open_door(Loop& loop, Client& client, const Terms& terms, const Reply& reply) {
+  // Its control connection and its listener.
+  const auto files = std::make_shared<std::array<OpenFiles::Lease, 2>>(
+      std::array{client.files().take(), client.files().take()});
+  if (client.files().left() == 0) return reply.send(failure_json({Fault::kClientFull}));
+  const auto connect = [&client, own = Random().draw<Digest>()](Destination destination) {
+    Digest& identity = destination.visitor.identity;
+    identity = hash("door identity", {own.bytes, identity.bytes});
+    return client.connect(destination);
+  };
+  const Proxy::Options options{.is_private = true,
+                               .names_for = [names = terms.names](auto /*user*/) { return names; }};
+  const auto door = std::make_shared<Proxy>(loop, client.files(), any_loopback_port(),
+                                            terms.dialect, connect, options);
+  reply.on_hangup([door, files] {});
+  const auto [lowest, highest] = wire::door_versions();
+  Json answer{{"listen", door->endpoint().to_string()}, {"versions", {lowest, highest}}};
+  if (terms.site) answer["address"] = format_address(*terms.site);
+  reply.send(answer);
+}
+
 }  // namespace
 
-void answer_doors(ControlServer& control, Loop& loop, Client& client,
+void answer_doors(ControlServer& control, Loop& loop, Client& client, ListFollower& lists,
                   std::function<void(std::size_t)> on_count) {
   const auto count = [open = std::make_shared<std::size_t>(),
                       on_count = std::move(on_count)](int change) { on_count(*open += change); };
   const auto on_door = [&, count](const Json& request, const Reply& reply) {
-    Proxy::MakeDialect dialect = [] { return std::make_unique<HttpProxy>(); };
-    if (request.value("streams", false)) {
-      dialect = [&loop] { return std::make_unique<Forwarding>(loop); };
-    }
-    // Its control connection and its listener.
-    const auto files = std::make_shared<std::array<OpenFiles::Lease, 2>>(
-        std::array{client.files().take(), client.files().take()});
-    if (client.files().left() == 0) return reply.send(failure_json({Fault::kClientFull}));
-    const auto connect = [&client, own = Random().draw<Digest>()](Destination destination) {
-      Digest& identity = destination.visitor.identity;
-      identity = hash("door identity", {own.bytes, identity.bytes});
-      return client.connect(destination);
-    };
-    const auto door = std::make_shared<Proxy>(loop, client.files(), any_loopback_port(), dialect,
-                                              connect, Proxy::Options{.is_private = true});
     count(1);
-    reply.on_hangup([door, files, count] { count(-1); });
-    const auto [lowest, highest] = wire::door_versions();
-    reply.send({{"listen", door->endpoint().to_string()}, {"versions", {lowest, highest}}});
+    reply.on_hangup([count] { count(-1); });
+    if (request.value("streams", false)) {
+      const auto dialect = [&loop] { return std::make_unique<Forwarding>(loop); };
+      return open_door(loop, client, {dialect, client.names()}, reply);
+    }
+    const auto name = parse_name(request.value("name", ""));
+    std::optional<ServiceKey> site;
+    if (request.contains("address")) site = require_address(request.value("address", ""));
+    const Task open = [&, name, site, reply] {
+      const auto terms = browser_terms(client.names(), name, site);
+      if (!terms) return reply.send(failure_json({Fault::kUnknownName}));
+      reply.attempt([&] { open_door(loop, client, *terms, reply); });
+    };
+    // `browse` may have just started this client, whose stored list may be months old.
+    name && !site ? lists.after_first_fetch(name->back(), open) : open();
   };
-  control.handle("door", {"streams"}, on_door);
+  control.handle("door", {"streams", "name", "address"}, on_door);
 }
 
 }  // namespace lh

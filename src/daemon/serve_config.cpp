@@ -64,12 +64,6 @@ void add_port(Ports& ports, const Setting& number, const Setting& given, bool al
   }
 }
 
-ServiceKey read_address(const Setting& setting) {
-  const auto parsed = parse_address(setting.text());
-  if (const auto* error = std::get_if<AddressError>(&parsed)) setting.fail(describe(*error));
-  return std::get<ServiceKey>(parsed);
-}
-
 Readers read_clients(const Setting& table) {
   const std::vector<Setting> listed = table.all("clients");
   // A setting of its own, so that removing the last client closes the service instead of opening
@@ -119,6 +113,12 @@ std::string read_name(const Setting& setting) {
   if (!is_service_name(setting.word()))
     setting.fail("a name is 1 to 64 letters, digits, '-' and '_'");
   return setting.word();
+}
+
+ServiceKey read_address(const Setting& setting) {
+  const auto parsed = parse_address(setting.text());
+  if (const auto* error = std::get_if<AddressError>(&parsed)) setting.fail(describe(*error));
+  return std::get<ServiceKey>(parsed);
 }
 
 DhPublic read_client_key(const Setting& setting) {

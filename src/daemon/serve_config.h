@@ -23,6 +23,7 @@ Option shared_option();
 Option early_data_option();
 // Of a service or a client.
 std::string read_name(const Setting& setting);
+ServiceKey read_address(const Setting& setting);
 DhPublic read_client_key(const Setting& setting);
 Secret read_secret(const Setting& setting);
 

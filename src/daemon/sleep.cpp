@@ -15,7 +15,8 @@ void answer_sleep(Daemon& daemon, node::Node& node) {
       daemon.control().allow_all();
       if (node.is_asleep()) {
         daemon.control().allow_only(
-            {"sleep", "wake", "network-changed", "status", "list", "key", "door"},
+            {"sleep", "wake", "network-changed", "status", "list", "key", "door", "resolve",
+             "name-add", "name-remove", "name-unfollow", "name-list"},
             failure("asleep", "the daemon is asleep; run 'lanternhouse wake' first"));
       }
       daemon.announce_now();

@@ -63,18 +63,20 @@ Json failure_json(const Failure& failure) {
   return answer;
 }
 
-std::optional<ServiceKey> requested_service(const Json& request, const Reply& reply) {
-  const auto destination = destination_of({}, request.value("address", ""), 0);
+std::optional<ServiceKey> requested_service(const Json& request, const Reply& reply,
+                                            const Resolver& names) {
+  const auto destination = destination_of({}, request.value("address", ""), 0, names);
   if (const auto* good = std::get_if<Destination>(&destination)) return good->visitor.service;
-  const Failure& failure = std::get<Failure>(destination);
-  // Here nothing but an address was meant, so any other name is a mistyped one.
-  reply.send(failure_json({.fault = Fault::kBadAddress, .detail = failure.detail}));
+  Failure failure = std::get<Failure>(destination);
+  // Here nothing outside .lantern was meant, so any other host is a mistyped address.
+  if (failure.fault == Fault::kNotLantern) failure.fault = Fault::kBadAddress;
+  reply.send(failure_json(failure));
   return std::nullopt;
 }
 
 void answer_fetches(ControlServer& control, Client& client) {
   const auto on_fetch = [&client](const Json& request, const Reply& reply) {
-    const auto service = requested_service(request, reply);
+    const auto service = requested_service(request, reply, client.names());
     if (!service) return;
     auto fetch = client.fetch(*service);
     fetch->on_found = [reply](const LookupResult& result) { reply.send(result_json(result)); };
@@ -86,7 +88,7 @@ void answer_fetches(ControlServer& control, Client& client) {
 
 void answer_checks(ControlServer& control, Client& client) {
   const auto on_check = [&client](const Json& request, const Reply& reply) {
-    const auto service = requested_service(request, reply);
+    const auto service = requested_service(request, reply, client.names());
     if (!service) return;
     auto check = client.check(*service, requested_port(request));
     check->on_done = [reply](const Check::Report& report) { reply.send(report_json(report)); };

@@ -5,6 +5,7 @@
 #include "config/setting.h"
 #include "control/control.h"
 #include "door/addresses.h"
+#include "names/list_follower.h"
 
 // A running client's side of the `fetch` and `check` commands.
 namespace lh {
@@ -15,14 +16,17 @@ void answer_checks(ControlServer& control, Client& client);
 void answer_address_numbers(ControlServer& control, Loop& loop, Client& client);
 // "key".
 void answer_keys(ControlServer& control, Keyring& keyring);
+// "name-add" and the like, and "resolve".
+void answer_names(ControlServer& control, NameStore& store, ListFollower& lists);
 // See door/door.h. `on_count` is told how many are open, whenever that changes.
-void answer_doors(ControlServer& control, Loop& loop, Client& client,
+void answer_doors(ControlServer& control, Loop& loop, Client& client, ListFollower& lists,
                   std::function<void(std::size_t)> on_count);
 
 // {"error", "message", "advice"}, with "retry_after" in seconds when busy.
 Json failure_json(const Failure& failure);
 
 // The service that a request's "address" names. If there is none, the request has been answered.
-std::optional<ServiceKey> requested_service(const Json& request, const Reply& reply);
+std::optional<ServiceKey> requested_service(const Json& request, const Reply& reply,
+                                            const Resolver& names = {});
 
 }  // namespace lh

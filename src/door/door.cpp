@@ -19,6 +19,8 @@ constexpr std::string_view kOutOfReach =
 constexpr Duration kAskEvery = 200ms;
 // For a client that is being started, or started again.
 constexpr Duration kLongestWait = 30s;
+// A client that has just started first fetches the list that the name is from.
+constexpr Duration kAnswerPatience = 90s;
 // For the last bytes of an application that has gone, while the service may be sending without end.
 constexpr Pump::Patience kReceiptPatience{0, 5s};
 // The same where an exit status depends on them. On a thin line the receipt can be a whole window
@@ -37,11 +39,11 @@ wire::Version choose_version(const Json& answer) {
 
 class Door::Passage {
  public:
-  Passage(Door& door, std::unique_ptr<Pipe> application, const Destination& destination)
+  Passage(Door& door, std::unique_ptr<Pipe> application, wire::DoorRequest request)
       : door_(door),
         application_(*application),
         near_(std::move(application)),
-        request_{destination.visitor.service, destination.port, destination.user},
+        request_(std::move(request)),
         patience_(door.loop_) {
     ++door_.unopened_;
   }
@@ -146,10 +148,11 @@ class Door::Passage {
   bool opened_ = false;
 };
 
-Door::Door(SystemLoop& loop, Path state, Kind kind)
+Door::Door(SystemLoop& loop, Path state, Kind kind, std::string name)
     : loop_(loop),
       state_(std::move(state)),
       kind_(kind),
+      name_(std::move(name)),
       files_(loop.files()),
       refusal_(loop),
       retry_(loop) {
@@ -160,15 +163,18 @@ Door::~Door() = default;
 
 void Door::ask() {
   endpoint_.reset();
-  const Json request{{"command", "door"}, {"streams", kind_ == Kind::kStreams}};
-  question_.emplace(loop_, state_, request).on_answer = [this](const Json& answer) {
-    answered(answer);
-  };
+  Json request{{"command", "door"}, {"streams", kind_ == Kind::kStreams}};
+  if (!name_.empty()) request["name"] = name_;
+  if (!first_address_.empty()) request["address"] = first_address_;
+  question_.emplace(loop_, state_, request, kAnswerPatience).on_answer =
+      [this](const Json& answer) { answered(answer); };
 }
 
 void Door::answered(const Json& answer) {
   const std::string error = answer.value("error", "");
   if (error == "unknown_command") throw UsageError(state_.string() + " is not a client's folder");
+  if (error == describe(Fault::kUnknownName).name) throw UsageError(answer.value("message", ""));
+  first_address_ = answer.value("address", first_address_);
   endpoint_ = Endpoint::parse(answer.value("listen", ""));
   if (endpoint_ && kind_ == Kind::kStreams) version_ = choose_version(answer);
   if (std::exchange(awaited_, false)) {
@@ -197,7 +203,7 @@ void Door::require_client() {
                           state_.string()));
 }
 
-void Door::admit(std::unique_ptr<Pipe> application, const Destination& destination) {
+void Door::admit(std::unique_ptr<Pipe> application, const wire::DoorRequest& destination) {
   // The client may be this process, and then each passage is about to take a third file.
   if (files_.left() < 3 + unopened_) {
     return refusal_.start(0s, [this] { on_ended("the limit of open files is reached"); });

@@ -24,7 +24,10 @@ class Door {
   };
 
   // Throws UsageError or Error, from the loop, if what answers in `state` opens no door.
-  Door(SystemLoop& loop, Path state, Kind kind);
+  // A kHttpProxy knows none of the client's names but `name` and the rest of its list, so that no
+  // page can probe for others. Nor does it send a request by name to any but that name's first
+  // address.
+  Door(SystemLoop& loop, Path state, Kind kind, std::string name = "");
   ~Door();
 
   // Runs the loop until the next answer. False if no client is running.
@@ -33,7 +36,7 @@ class Door {
   void require_client();
 
   // Joins an application to a stream of its own. `destination` is for kStreams.
-  void admit(std::unique_ptr<Pipe> application, const Destination& destination = {});
+  void admit(std::unique_ptr<Pipe> application, const wire::DoorRequest& destination = {});
   // For when the applications have ended: see Pump::wind_up.
   Outflow wind_up();
 
@@ -48,6 +51,9 @@ class Door {
   SystemLoop& loop_;
   const Path state_;
   const Kind kind_;
+  const std::string name_;
+  // Where that led when the door first opened.
+  std::string first_address_;
   OpenFiles& files_;
   Timer refusal_;
   Timer retry_;

@@ -9,16 +9,16 @@ namespace lh {
 class Forward {
  public:
   // Throws Error if it cannot listen.
-  Forward(SystemLoop& loop, const Path& state, const Endpoint& local, const Destination& target);
+  Forward(SystemLoop& loop, const Path& state, const Endpoint& local, wire::DoorRequest target);
   Endpoint endpoint() const { return listener_->endpoint(); }
 
  private:
-  Destination destination_;
+  wire::DoorRequest destination_;
   Door door_;
   std::unique_ptr<Listener::Port> listener_;
 };
 
-// The service and port that a person typed. Throws UsageError.
-Destination read_destination(const Setting& typed);
+// The address or name, and the port, that a person typed. Throws UsageError.
+wire::DoorRequest read_destination(const Setting& typed);
 
 }  // namespace lh

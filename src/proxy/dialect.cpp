@@ -6,9 +6,14 @@
 
 namespace lh {
 
-std::variant<Destination, Failure> destination_of(const Digest& identity, std::string_view name,
-                                                  std::uint16_t port) {
-  const auto parsed = parse_address(name);
+std::variant<Destination, Failure> destination_of(const Digest& identity, std::string_view host,
+                                                  std::uint16_t port, const Resolver& names) {
+  if (const auto name = names ? parse_name(host) : std::nullopt) {
+    const auto service = names(*name);
+    if (!service) return Failure{Fault::kUnknownName};
+    return Destination{{identity, *service}, port};
+  }
+  const auto parsed = parse_address(host);
   if (const auto* service = std::get_if<ServiceKey>(&parsed)) {
     return Destination{{identity, *service}, port};
   }

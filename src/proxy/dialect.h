@@ -4,6 +4,7 @@
 
 #include "crypto/hash.h"
 #include "crypto/signing.h"
+#include "names/name.h"
 #include "proxy/address_book.h"
 #include "proxy/failure.h"
 #include "session/pipe.h"
@@ -30,9 +31,10 @@ struct Destination {
   std::optional<UserId> user;
 };
 
-// Checks a name that an application gave. Nothing is ever resolved.
-std::variant<Destination, Failure> destination_of(const Digest& identity, std::string_view name,
-                                                  std::uint16_t port);
+// Checks a host that an application gave: an address or, with `names`, one of those. DNS is never
+// asked.
+std::variant<Destination, Failure> destination_of(const Digest& identity, std::string_view host,
+                                                  std::uint16_t port, const Resolver& names = {});
 
 // One application's proxy handshake, without its socket.
 class Dialect {
@@ -84,6 +86,8 @@ class Dialect {
   }
 
   Reuse reuse;
+  // Those that the application may use.
+  Resolver names;
 };
 
 }  // namespace lh

@@ -10,6 +10,8 @@
 namespace lh {
 namespace {
 
+constexpr int kFound = 302;
+constexpr int kConflict = 409;
 constexpr int kUnavailable = 503;
 
 std::string page(const FaultInfo& info, const std::string& head, const std::string& paragraphs) {
@@ -48,6 +50,20 @@ std::string error_response(const Failure& failure, std::string_view method, std:
                                 "<p><code>" + escaped(host) + "</code></p>\n" +
                                     paragraph(failure.public_message()) + paragraph(advice));
   return response_head(info, extra, body.size()) + (method == "HEAD" ? "" : body);
+}
+
+std::string redirect_response(std::string_view method, std::string_view url) {
+  const bool is_safe = method == "GET" || method == "HEAD";
+  const FaultInfo info{.name = "name_elsewhere",
+                       .http_status = is_safe ? kFound : kConflict,
+                       .title = "This name leads to another site"};
+  const std::string body =
+      page(info, "",
+           paragraph("This name does not lead to the site that this window was opened for, so "
+                     "nothing was sent. It leads here:") +
+               "<p><code>" + escaped(url) + "</code></p>\n");
+  const std::string location = is_safe ? fmt::format("Location: {}\r\n", url) : "";
+  return response_head(info, location, body.size()) + (method == "HEAD" ? "" : body);
 }
 
 std::string bad_request_response() {

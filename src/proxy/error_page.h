@@ -9,7 +9,10 @@ namespace lh {
 // the site's own scripts can read it, and it says nothing of this machine.
 std::string error_response(const Failure& failure, std::string_view method, std::string_view host);
 
-// The same for something that is not a request to a proxy.
+// For a request by a name that is to be made by address, at `url`. Only a GET or HEAD is
+// redirected, since any other may carry what was meant for another service.
+std::string redirect_response(std::string_view method, std::string_view url);
+// For something that is not a request to a proxy.
 std::string bad_request_response();
 // And for HTTP that was sent to the SOCKS port.
 std::string wrong_port_response();

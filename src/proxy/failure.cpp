@@ -60,6 +60,11 @@ constexpr std::array<FaultInfo, static_cast<std::size_t>(Fault::kMaxValue) + 1> 
      "The holder of this address's key has ended it.",
      "Stop using it. Before you trust another in its place, confirm that one with the people who "
      "run the service, by some other way."},
+    {"unknown_name", 0x02, 0xf6, 400, "This name is not known",
+     "This is neither an address nor a name that can be used here, so nobody was asked for it.",
+     "Check it against 'lanternhouse name list'. A window of 'lanternhouse browse' knows only the "
+     "name that it was opened with, and the rest of that list. An address has 56 letters and "
+     "digits before .lantern."},
 }};
 
 }  // namespace

@@ -27,7 +27,8 @@ enum class Fault : std::uint8_t {
   kUpgrade,
   kAsleep,
   kRetired,
-  kMaxValue = kRetired,
+  kUnknownName,
+  kMaxValue = kUnknownName,
 };
 
 // How one fault is told through SOCKS, HTTP and JSON. docs/errors.md lists the same table.

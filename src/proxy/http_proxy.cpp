@@ -4,6 +4,7 @@
 
 #include <charconv>
 
+#include "crypto/address.h"
 #include "crypto/text.h"
 #include "proxy/error_page.h"
 #include "proxy/http_exchange.h"
@@ -25,9 +26,14 @@ Dialect::Step HttpProxy::read(Bytes& input) {
 
   const auto credentials = request_.header("proxy-authorization");
   const Digest identity = credentials ? hash("http identity", {bytes_of(*credentials)}) : Digest{};
-  const auto destination = destination_of(identity, host_, *port);
+  const auto destination = destination_of(identity, host_, *port, names);
   if (const auto* failure = std::get_if<Failure>(&destination)) {
     return {.reply = refusal(*failure), .refused = true};
+  }
+  const ServiceKey& service = std::get<Destination>(destination).visitor.service;
+  if (site_ && site_ != service && parse_name(host_)) {
+    const std::string url = "http://" + format_address(service) + port_and_path_;
+    return {.reply = copy_of(bytes_of(redirect_response(request_.method(), url))), .refused = true};
   }
   return {.destination = std::get<Destination>(destination)};
 }
@@ -56,6 +62,7 @@ std::optional<std::uint16_t> HttpProxy::read_target() {
   if (host_.empty() || (tunnelling() && (colon == std::string_view::npos || !path.empty()))) {
     return std::nullopt;
   }
+  port_and_path_ = std::string(authority.substr(host_.size())).append(path);
   // The URL names the service, whatever the application's own Host header says.
   opening_ = fmt::format("{} {}{} {}\r\nHost: {}\r\n", request_.method(),
                          path.starts_with('/') ? "" : "/", path, request_.version(), authority);

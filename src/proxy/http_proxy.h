@@ -10,6 +10,10 @@ namespace lh {
 // says which visits to keep apart, and is never passed on.
 class HttpProxy : public Dialect {
  public:
+  // A browser keeps cookies and scripts under a name, whatever that leads to. So with `site`, a
+  // request by a name that leads anywhere else is not passed on, but redirected to the address.
+  explicit HttpProxy(const std::optional<ServiceKey>& site = std::nullopt) : site_(site) {}
+
   Step read(Bytes& input) override;
   Bytes acceptance() const override;
   Bytes refusal(const Failure& failure) const override;
@@ -26,8 +30,11 @@ class HttpProxy : public Dialect {
   // Fills in what follows, and returns the port. Nothing if the target is not one for a proxy.
   std::optional<std::uint16_t> read_target();
 
+  const std::optional<ServiceKey> site_;
   HttpMessage request_{HttpMessage::Kind::kRequest};
   std::string host_;
+  // What follows the host in the URL.
+  std::string port_and_path_;
   // For a plain request: its first line and Host header, as the service is to get them.
   std::string opening_;
 };

@@ -163,7 +163,7 @@ std::string Socks::name_at(std::uint32_t address) const {
 }
 
 bool Socks::aim(Step& step, std::string_view name, std::uint16_t port) const {
-  const auto destination = destination_of(identity_, name, port);
+  const auto destination = destination_of(identity_, name, port, names);
   if (const auto* failure = std::get_if<Failure>(&destination)) {
     return refuse(step, refusal(*failure));
   }

@@ -15,6 +15,7 @@
 #include "control/answer.h"
 #include "crypto/address.h"
 #include "crypto/text.h"
+#include "names/name.h"
 
 namespace lh {
 namespace {
@@ -125,7 +126,8 @@ bool named(const Path& program, std::string_view part) {
 // site.
 struct Site {
   std::string host;
-  std::string address;
+  // Its address without any subdomain, or else its name.
+  std::string domain;
   // With its colon, or empty.
   std::string port;
 };
@@ -134,7 +136,8 @@ Site site_of(const std::string& url) {
   const std::string_view rest = std::string_view(url).substr(url.find("//") + 2);
   const std::string_view place = rest.substr(0, rest.find_first_of("/?#"));
   const std::string host = lower_case(std::string(place.substr(0, place.find(':'))));
-  return {host, format_address(require_address(host)), std::string(place.substr(host.size()))};
+  const std::string domain = parse_name(host) ? host : format_address(require_address(host));
+  return {host, domain, std::string(place.substr(host.size()))};
 }
 
 std::vector<std::string> chromium_flags(const Path& profile, const Endpoint& proxy,
@@ -148,7 +151,7 @@ std::vector<std::string> chromium_flags(const Path& profile, const Endpoint& pro
   flags.push_back("--proxy-server=http://" + proxy.to_string());
   flags.push_back(
       fmt::format("--unsafely-treat-insecure-origin-as-secure=http://{0},http://{0}{1},*.{0}",
-                  site.address, site.port));
+                  site.domain, site.port));
   // It refuses to start as root otherwise.
   if (geteuid() == 0) {
     log::warning("Chromium has no sandbox when root runs it; browse as an ordinary user");
@@ -166,7 +169,7 @@ std::vector<std::string> firefox_flags(const Path& profile, const Endpoint& prox
   for (const auto& [name, value] : kFirefoxSettings) set(name, value);
   set("network.proxy.http_port", proxy.port);
   set("network.proxy.ssl_port", proxy.port);
-  set("dom.securecontext.allowlist", json_line(fmt::format("{},{}", site.host, site.address)));
+  set("dom.securecontext.allowlist", json_line(fmt::format("{},{}", site.host, site.domain)));
   set("dom.input.fallbackUploadDir", json_line(variable("HOME")));
   set("browser.download.lastDir", json_line(variable("HOME")));
   make_private_folder(profile);

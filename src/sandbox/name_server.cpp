@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "crypto/address.h"
+#include "names/name.h"
 #include "wire/codec.h"
 
 namespace lh {
@@ -31,30 +32,41 @@ struct Header {
 
 struct AddressRecord {
   std::uint32_t address = 0;
+  std::uint32_t seconds_to_live = 0;
   // Points to the question's.
   std::uint16_t name = (NS_CMPRSFLGS << 8U) | NS_HFIXEDSZ;
   std::uint16_t type = ns_t_a;
   std::uint16_t record_class = ns_c_in;
-  std::uint32_t seconds_to_live = kSecondsToLive;
   std::uint16_t size = NS_INADDRSZ;
   LH_FIELDS(name, type, record_class, seconds_to_live, size, address)
 };
 
-}  // namespace
+bool read_question(ByteSpan query, ns_msg& message, ns_rr& question) {
+  return ns_initparse(query.data(), static_cast<int>(query.size()), &message) == 0 &&
+         ns_msg_getflag(message, ns_f_qr) == 0 &&
+         ns_msg_getflag(message, ns_f_opcode) == ns_o_query &&
+         ns_parserr(&message, ns_s_qd, 0, &question) == 0;
+}
 
-std::optional<Bytes> answer_dns(ByteSpan query, AddressBook& book) {
+// Empty if that is no question.
+std::string host_in(ByteSpan query) {
   ns_msg message{};
   ns_rr question{};
-  if (ns_initparse(query.data(), static_cast<int>(query.size()), &message) != 0 ||
-      ns_msg_getflag(message, ns_f_qr) != 0 || ns_msg_getflag(message, ns_f_opcode) != ns_o_query ||
-      ns_parserr(&message, ns_s_qd, 0, &question) != 0) {
-    return Bytes();
-  }
+  return read_question(query, message, question) ? ns_rr_name(question) : "";
+}
+
+}  // namespace
+
+std::optional<Bytes> answer_dns(ByteSpan query, AddressBook& book,
+                                const std::optional<ServiceKey>& named) {
+  ns_msg message{};
+  ns_rr question{};
+  if (!read_question(query, message, question)) return Bytes();
   Header header{.id = static_cast<std::uint16_t>(ns_msg_id(message))};
   if (ns_msg_getflag(message, ns_f_rd) != 0) header.flags |= kRecursionDesired;
   // With any subdomain in front, such as the "_xmpp-server._tcp" of a question for SRV records.
   const auto parsed = parse_address(ns_rr_name(question));
-  const auto* service = std::get_if<ServiceKey>(&parsed);
+  const auto* service = named ? &*named : std::get_if<ServiceKey>(&parsed);
   if (service == nullptr) header.flags |= ns_r_nxdomain;
   // A service has no record of another type, so mail and XMPP servers fall back to its address.
   const bool found =
@@ -66,12 +78,13 @@ std::optional<Bytes> answer_dns(ByteSpan query, AddressBook& book) {
   Bytes reply = wire::encode(header);
   const ByteSpan rest = query.subspan(NS_HFIXEDSZ);
   append(reply, rest.first(dn_skipname(rest.data(), ns_msg_end(message)) + NS_QFIXEDSZ));
-  if (address) append(reply, wire::encode(AddressRecord{*address}));
+  // A name may lead elsewhere at any time.
+  if (address) append(reply, wire::encode(AddressRecord{*address, named ? 0 : kSecondsToLive}));
   return reply;
 }
 
-NameServer::NameServer(SystemLoop& loop, int descriptor, AddressBook& book)
-    : watch_(loop, descriptor), book_(book) {
+NameServer::NameServer(SystemLoop& loop, int descriptor, AddressBook& book, RemoteResolver& names)
+    : watch_(loop, descriptor), book_(book), names_(names) {
   sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
   socklen_t size = sizeof address;
   auto* const raw = reinterpret_cast<sockaddr*>(&address);
@@ -91,13 +104,29 @@ void NameServer::serve() {
   const ssize_t got = recvfrom(watch_.descriptor(), query.data(), query.size(), 0, raw, &size);
   if (got <= 0) return;
   Query asked{copy_of(ByteSpan(query).first(static_cast<std::size_t>(got))), asker};
-  if (answer(asked)) return;
+  if (!parse_name(host_in(asked.message))) return answer_or_wait(std::move(asked));
+  if (unresolved_.size() == kMostWaiting) return;
+  unresolved_.push_back(std::move(asked));
+  if (unresolved_.size() == 1) look_up_next();
+}
+
+void NameServer::look_up_next() {
+  names_.ask(host_in(unresolved_.front().message), [this](const std::optional<ServiceKey>& named) {
+    unresolved_.front().named = named;
+    answer_or_wait(std::move(unresolved_.front()));
+    unresolved_.pop_front();
+    if (!unresolved_.empty()) look_up_next();
+  });
+}
+
+void NameServer::answer_or_wait(Query query) {
+  if (answer(query)) return;
   if (waiting_.size() == kMostWaiting) waiting_.pop_front();
-  waiting_.push_back(std::move(asked));
+  waiting_.push_back(std::move(query));
 }
 
 bool NameServer::answer(const Query& query) {
-  const std::optional<Bytes> reply = answer_dns(query.message, book_);
+  const std::optional<Bytes> reply = answer_dns(query.message, book_, query.named);
   if (reply && !reply->empty()) {
     sendto(watch_.descriptor(), reply->data(), reply->size(), 0,
            reinterpret_cast<const sockaddr*>(&query.asker), sizeof query.asker);

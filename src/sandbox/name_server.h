@@ -4,20 +4,23 @@
 
 #include <list>
 
+#include "door/remote_resolver.h"
 #include "proxy/address_book.h"
 #include "runtime/system_loop.h"
 
 namespace lh {
 
 // The reply to a DNS message, which is empty if that is no question. Nothing while the book has no
-// number for it. It knows .lantern addresses and no other name, and asks nobody.
-std::optional<Bytes> answer_dns(ByteSpan query, AddressBook& book);
+// number for it. It asks nobody, and knows only .lantern addresses, unless the question is for a
+// name of the client's that leads to `named`.
+std::optional<Bytes> answer_dns(ByteSpan query, AddressBook& book,
+                                const std::optional<ServiceKey>& named = std::nullopt);
 
 // Answers so on a free port of a UDP socket's loopback.
 class NameServer {
  public:
   // Takes over the socket. Throws Error.
-  NameServer(SystemLoop& loop, int descriptor, AddressBook& book);
+  NameServer(SystemLoop& loop, int descriptor, AddressBook& book, RemoteResolver& names);
   std::uint16_t port() const { return port_; }
   // For when the book has new numbers.
   void answer_waiting();
@@ -26,15 +29,22 @@ class NameServer {
   struct Query {
     Bytes message;
     sockaddr_in asker{};
+    std::optional<ServiceKey> named;
   };
 
   void serve();
+  void look_up_next();
+  void answer_or_wait(Query query);
   // False if it has to wait.
   bool answer(const Query& query);
 
   Watch watch_;
   AddressBook& book_;
+  RemoteResolver& names_;
   std::uint16_t port_ = 0;
+  // For the client's word on a name. It has been asked about the first.
+  std::list<Query> unresolved_;
+  // For a number.
   std::list<Query> waiting_;
 };
 

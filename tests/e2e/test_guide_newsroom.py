@@ -146,6 +146,13 @@ class Newsroom:
         assert "revision" in self.host.ask("publish", "tips")
         assert self.alice.get(self.tips, "/", "--proxy-user", "after:signing")
 
+    def publishing_names(self):
+        section = "Publishing names"
+        self.guide.write(section)
+        assert "signed 1 name," in self.guide.run(section)
+        self.guide.run(section)
+        assert "To send a file" in self.guide.run(section)
+
     def running_it(self):
         eventually(lambda: self.host.status()["healthy"])
         output = self.guide.run("Running it")
@@ -226,6 +233,7 @@ def test_the_newsroom_guide(lab, network):
     newsroom.one_visitor_is_limited()
     newsroom.private_ssh()
     newsroom.offline_key()
+    newsroom.publishing_names()
     newsroom.running_it()
     newsroom.restarting()
     newsroom.a_second_host()

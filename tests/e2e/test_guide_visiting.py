@@ -50,6 +50,19 @@ const body = JSON.stringify([before, candidates, new Date().getTimezoneOffset(),
 document.cookie = "seen=before; max-age=9999";
 fetch("/report", {method: "POST", body});
 </script>"""
+# It sets a cookie, probes for another of the reader's names, and reloads once its own has moved.
+NAMED_PAGE = b"""<script type=module>
+document.cookie = "login=1";
+await fetch("http://wiki.lantern/probe", {method: "POST", mode: "no-cors"}).catch(() => null);
+await fetch("/report", {method: "POST", body: [location.host, document.cookie, isSecureContext]});
+while ((await fetch("/poll", {redirect: "manual"}).catch(() => ({}))).type != "opaqueredirect") {
+  await new Promise(end => setTimeout(end, 200));
+}
+location.reload();
+</script>"""
+MOVED_PAGE = b"""<script>
+fetch("/report", {method: "POST", body: [location.host, document.cookie]});
+</script>"""
 NO_NAMESPACES = [
     *("unshare", "--map-root-user", "sh", "-c"),
     'echo 0 > /proc/sys/user/max_user_namespaces; exec "$0" "$@"',
@@ -203,6 +216,49 @@ def test_other_programs(world, lab):
     assert start() == b"listening on 127.0.0.1:8000\n"
     world.machine.shell("test $(curl -s --noproxy '*' http://127.0.0.1:8000/) = hello")
     assert "reachable" in guide.run("When it does not work")
+
+
+def test_a_name_opens_in_a_browser_and_follows_its_list(world, lab):
+    pages = {"paper": {}, "old": {"/": NAMED_PAGE}, "new": {"/": MOVED_PAGE}}
+    ports = {name: {80: lab.site(site, unix=True)} for name, site in pages.items()}
+    host = lab.host_many(world.network, ports, prefix=world.machine.prefix)
+    guide, home = new_reader(world, lab, host.address_of("paper"))
+
+    def publish(service):
+        (home / "names.toml").write_text(f'tips = "{host.address_of(service)}"')
+        run("name", "sign", "--state", host.state, "paper", "names.toml", "--out=list", cwd=home)
+        pages["paper"]["/.well-known/lanternhouse-names"] = (home / "list").read_bytes()
+
+    def report_to(service):
+        return eventually(lambda: pages[service].get("/report"), service, 3 * PATIENCE).decode()
+
+    publish("old")
+    client = [*guide.prefix, "lanternhouse", "client", "--socks=off", "--http=off"]
+    with running(*client, env=guide.env, stdout=subprocess.PIPE) as process:
+        assert process.stdout.readline() == b"ready\n"
+        assert f"tips.paper.lantern {host.address_of('old')}" in guide.run("Names")
+        browse = [*guide.prefix, *shlex.split(guide.take("Names")), "--browser"]
+        env = guide.env | {"XDG_RUNTIME_DIR": lab.enter_context(tempfile.TemporaryDirectory())}
+        with running(*browse, headless(lab.folder("bin"), "chromium"), env=env):
+            assert report_to("old") == "tips.paper.lantern,login=1,true"
+            assert "/probe" not in pages["paper"]
+            publish("new")
+            guide.run("Names")
+            assert report_to("new") == f"{host.address_of('new')},"
+        guide.run("Names")
+        assert run("name", "list", env=guide.env).stdout == "no names\n"
+        run("name", "follow", "paper", host.address_of("paper"), env=guide.env)
+
+    # With no client running, the first request must already go by the newest list.
+    publish("old")
+    body = """for word; do case $word in --proxy-server=*) proxy=${word#*=};; esac; done
+        curl -sf --proxy "$proxy" -o "$0.page" $word"""
+    browser = script(lab.folder("bin"), "chromium", body)
+    subprocess.run([*browse, browser], env=env, check=True, timeout=5 * PATIENCE)
+    assert browser.with_suffix(".page").read_bytes() == NAMED_PAGE
+
+    state = home / ".local/state/lanternhouse/client"
+    eventually(lambda: run("status", "--state", state, status=None).returncode, "the client's end")
 
 
 def test_mistakes_get_one_line(world, lab):

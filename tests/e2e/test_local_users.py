@@ -136,7 +136,7 @@ def test_a_door_is_closed_to_other_users(client, streams):
         import socket, sys
         try:
             stream = socket.create_connection(("127.0.0.1", int(sys.argv[1])))
-            stream.sendall(b"not a request".ljust(34) + b"\\0\\3\\0\\r\\n\\r\\n")
+            stream.sendall(b"\\7no host\\0P\\0\\3\\0\\r\\n\\r\\n")
             print(bool(stream.recv(1)))
         except OSError:
             print(False)

@@ -13,8 +13,8 @@ foreach(name
     directory/arc_record directory/catch_up directory/seat_reading
     directory/descriptor directory/directory
     directory/rings directory/seat directory/shelf directory/toll feed/enrolment http/html
-    http/http_message proxy/address_book proxy/dialect proxy/error_page proxy/failure
-    proxy/http_exchange proxy/http_proxy proxy/socks)
+    http/http_message names/name names/name_list proxy/address_book proxy/dialect proxy/error_page
+    proxy/failure proxy/http_exchange proxy/http_proxy proxy/socks)
   list(APPEND sources ${src}/${name}.cpp)
 endforeach()
 

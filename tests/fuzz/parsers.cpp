@@ -1,4 +1,4 @@
-// Padded and stored values, fragments, addresses, and the files that operators write.
+// Padded and stored values, fragments, addresses, names, and the files that operators write.
 #include <fstream>
 
 #include "authority/agreement.h"
@@ -7,6 +7,7 @@
 #include "crypto/key_file.h"
 #include "directory/descriptor.h"
 #include "fuzz.h"
+#include "names/name_list.h"
 #include "roster/network_clock.h"
 #include "wire/fork.h"
 #include "wire/fragments.h"
@@ -67,10 +68,32 @@ void addresses(Input input) {
   if (const auto* key = std::get_if<ServiceKey>(&parsed)) {
     require(lower_case(text).find(format_address(*key)) != std::string::npos, "one spelling");
   }
+  require(!parse_name(text) || std::holds_alternative<AddressError>(parsed),
+          "no name is an address");
   if (const auto endpoint = Endpoint::parse(text)) {
     require(Endpoint::parse(endpoint->to_string()) == endpoint, "an endpoint reads back");
   }
   (void)parse_key<NodeId>(text);
+}
+
+// The input is tried as a file, and then signed as a list's body, as a hostile publisher would.
+void name_lists(Input input) {
+  static const IdentityKey kPublisher(fixed_secret(1));
+  const ByteSpan body = input.rest();
+  require(std::holds_alternative<ListError>(open_list(kPublisher.public_key(), body)),
+          "an unsigned list is refused");
+  Script file = Script().raw(bytes_of("lanternhouse name list 1\n"));
+  file.raw(kPublisher.sign("name list 1", body).bytes).raw(body);
+  const auto opened = open_list(kPublisher.public_key(), file.written);
+  const auto* list = std::get_if<NameList>(&opened);
+  if (list == nullptr) {
+    return require(std::get<ListError>(opened) != ListError::kForged, "the parser is reached");
+  }
+  require(wire::encode(*list) == copy_of(body), "a list has one encoding");
+  for (const auto& [name, service] : list->entries) {
+    require(parse_name(name + ".lantern") == NameParts{name}, "a list holds only names");
+    require(list->find(name) == service, "a name has one address");
+  }
 }
 
 // A file may be refused, but only with one of our errors.
@@ -121,7 +144,13 @@ std::vector<Script> file_seeds() {
 
 std::vector<Script> address_seeds() {
   return {text("www." + format_address(IdentityKey(fixed_secret(1)).public_key())),
-          text("192.0.2.1:80"), text("[2001:db8::1]:80")};
+          text("tips.my-paper.lantern"), text("192.0.2.1:80"), text("[2001:db8::1]:80")};
+}
+
+std::vector<Script> name_list_seeds() {
+  const NameList list{7, {{"ssh", {}}, {"tips", {}}}};
+  return {Script().raw(wire::encode(list)),
+          Script().raw(sign_list(IdentityKey(fixed_secret(2)), list))};
 }
 
 }  // namespace
@@ -135,6 +164,7 @@ std::vector<Part> parser_parts() {
              return std::vector{Script().bytes({0, 0x80, 1, 7, 0, 1, 8})};
            }},
           {addresses, address_seeds},
+          {name_lists, name_list_seeds},
           {files, file_seeds},
           {settings, [] {
              return std::vector{text("1.5 GiB"), text("90s"), text("80Mbit/s")};

@@ -47,6 +47,20 @@ TEST(NameServer, AServiceHasOneAddressUnderEveryNameAndNoOtherRecord) {
   }
 }
 
+TEST(NameServer, ANameGivesItsServicesAddressForNoTime) {
+  AddressBook book([number = 0U]() mutable { return number++; });
+  const ServiceKey service = new_service();
+  const Bytes query = question("tips.paper.lantern");
+  EXPECT_EQ(ask(book, query), std::pair(int{ns_r_nxdomain}, 0U));
+  const Bytes reply = answer_dns(query, book, service).value();
+  ns_msg message{};
+  ns_rr record{};
+  ASSERT_EQ(ns_initparse(reply.data(), static_cast<int>(reply.size()), &message), 0);
+  ASSERT_EQ(ns_parserr(&message, ns_s_an, 0, &record), 0);
+  EXPECT_EQ(ns_get32(ns_rr_rdata(record)), ask(book, question(format_address(service))).second);
+  EXPECT_EQ(ns_rr_ttl(record), 0);
+}
+
 TEST(NameServer, DamagedQuestionsGetAShortReplyOrNone) {
   AddressBook book([number = 0U]() mutable { return number++; });
   Random random(1);

@@ -1,0 +1,131 @@
+// `name ...`: the commands that change a running client's names, and the one that signs a list.
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/error.h"
+#include "cli/commands.h"
+#include "cli/request_command.h"
+#include "crypto/key_file.h"
+#include "daemon/serve_config.h"
+#include "door/addresses.h"
+#include "names/list_signing.h"
+#include "service/identity.h"
+
+namespace lh {
+namespace {
+
+// Longer than a download and a write.
+constexpr Duration kPatience = 90s;
+
+std::string describe_name(const Json& name) {
+  return name.at("name").get<std::string>() + " " + name.at("address").get<std::string>();
+}
+
+std::string count_of_names(std::size_t count) {
+  return fmt::format("{} name{}", count, count == 1 ? "" : "s");
+}
+
+std::string describe_list(const Json& list) {
+  return fmt::format("list '{}' from {}: {}, serial {}{}", list.at("label").get<std::string>(),
+                     list.at("address").get<std::string>(), count_of_names(list.at("count")),
+                     list.at("serial").dump(),
+                     list.contains("trouble") ? "; not updated: " + list.value("trouble", "") : "");
+}
+
+std::string describe_all(const Json& answer) {
+  std::vector<std::string> rows;
+  for (const Json& name : answer.value("names", Json::array())) rows.push_back(describe_name(name));
+  for (const Json& list : answer.at("lists")) rows.push_back(describe_list(list));
+  if (rows.empty()) return answer.contains("names") ? "no names" : "no lists";
+  return fmt::format("{}", fmt::join(rows, "\n"));
+}
+
+// Its operands are the fields of its request.
+Command client_request(const std::string& verb, std::string summary, const std::string& example,
+                       const std::vector<Option>& operands,
+                       const std::function<std::string(const Json&)>& describe = {}) {
+  return asking({"name " + verb, std::move(summary),
+                 fmt::format("lanternhouse name {}{}", verb, example), operands},
+                "client", "name-" + verb, describe, kPatience);
+}
+
+std::map<std::string, ServiceKey> read_names(const Setting& file) {
+  std::map<std::string, ServiceKey> names;
+  const Setting table = read_config(file.path());
+  for (const Setting& line : table.members) {
+    const std::string name = lower_case(line.name);
+    if (!is_name(name) || !line.value) line.fail(kNameRule);
+    if (!names.emplace(name, read_address(line)).second) line.fail("this name is given twice");
+  }
+  return names;
+}
+
+int sign(const Arguments& arguments) {
+  const Path state = arguments["state"].path();
+  const std::string service = read_name(arguments["service"]);
+  const auto seed = load_key(service_file(state, service), kServiceKeyKind);
+  if (!seed) {
+    throw UsageError(fmt::format("there is no key at {}; sign a list where the identity key is",
+                                 service_file(state, service).string()));
+  }
+  const auto now = std::chrono::floor<WallTime::duration>(std::chrono::system_clock::now());
+  const IdentityKey key(*seed);
+  const NameList list = write_next_list(key, read_names(arguments["file"]), now,
+                                        state / (service + ".serial"), arguments["out"].path());
+  print_line(fmt::format("signed {}, serial {}; serve the file as http://{}{}",
+                         count_of_names(list.entries.size()), list.serial,
+                         format_address(key.public_key()), kNameListPath));
+  return 0;
+}
+
+Option name_operand() { return operand("name", "NAME", "Up to 32 letters, digits and hyphens"); }
+Option label_operand() { return operand("label", "LABEL", "Your name for the list"); }
+
+}  // namespace
+
+Command name_add_command() {
+  return client_request("add", "Have a running client lead NAME.lantern to an address.",
+                        " wiki ADDRESS", {name_operand(), address_operand()}, describe_name);
+}
+
+Command name_remove_command() {
+  return client_request("remove", "Erase one of a running client's own names.", " wiki",
+                        {name_operand()});
+}
+
+Command name_list_command() {
+  return client_request("list", "Print a running client's names, and the lists that it follows.",
+                        "", {}, describe_all);
+}
+
+Command name_follow_command() {
+  return client_request("follow",
+                        "Follow the names that a service publishes, as NAME.LABEL.lantern.",
+                        " paper ADDRESS", {label_operand(), address_operand()}, describe_list);
+}
+
+Command name_unfollow_command() {
+  return client_request("unfollow", "Stop following a list, and erase it.", " paper",
+                        {label_operand()});
+}
+
+Command name_refresh_command() {
+  return client_request("refresh", "Fetch every followed list now.", "", {}, describe_all);
+}
+
+Command name_sign_command() {
+  return {.name = "name sign",
+          .summary = "Sign a list of names with a service's identity key, for its site to serve.",
+          .example =
+              "lanternhouse name sign --state ./host default names.toml \\\n"
+              "    --out /srv/site/.well-known/lanternhouse-names",
+          .options = {operand("service", "SERVICE", "The service that publishes the list"),
+                      operand("file", "FILE", R"(Lines of the form NAME = "ADDRESS")"),
+                      {"out", "FILE", "The signed list, in place of any earlier one",
+                       Option::kValue, "", true},
+                      state_option("host")},
+          .run = sign};
+}
+
+}  // namespace lh

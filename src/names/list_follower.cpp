@@ -1,0 +1,141 @@
+#include "names/list_follower.h"
+
+#include "base/backoff.h"
+#include "base/error.h"
+#include "base/log.h"
+
+namespace lh {
+namespace {
+
+using Kind = NameStore::Kind;
+
+// The gap after a first failure is so much shorter. It doubles with each further one.
+constexpr int kRetrySooner = 32;
+
+ListFailure unfollowed() { return {"failed", "the list is no longer followed"}; }
+
+ListFailure retired() {
+  return {"retired", "its publisher's address has been retired, so its names lead nowhere", true};
+}
+
+}  // namespace
+
+ListFailure refusal_of(ListError error) { return {"bad_list", std::string(describe(error))}; }
+
+ListFollower::ListFollower(Scheduler& scheduler, Random& random, NameStore& store,
+                           Download download, Duration gap)
+    : scheduler_(scheduler),
+      random_(random),
+      store_(store),
+      download_(std::move(download)),
+      gap_(gap) {
+  for (const auto& [label, entry] : store_.entries()) {
+    if (entry.kind == Kind::kList) start(label, entry.service, Reason::kStart);
+  }
+}
+
+void ListFollower::follow(const std::string& label, const ServiceKey& publisher, const Done& done) {
+  store_.require_room(label, Kind::kList);
+  start(label, publisher, Reason::kFollow).waiting.push_back(done);
+}
+
+void ListFollower::unfollow(const std::string& label, const DiskDone& done) {
+  store_.remove(label, Kind::kList, done);
+  schedules_.erase(label);
+  // Or a `follow` that is under way would bring it back.
+  for (Fetch& fetch : fetches_) {
+    if (fetch.label == label) fetch.reason = Reason::kUpdate;
+  }
+}
+
+// A fetch that is under way may have missed what was just published, so none is joined.
+void ListFollower::refresh(const Task& done) {
+  const auto left = std::make_shared<std::size_t>(0);
+  for (const auto& [label, entry] : store_.entries()) {
+    if (entry.kind != Kind::kList) continue;
+    ++*left;
+    start(label, entry.service, Reason::kUpdate)
+        .waiting.emplace_back([left, done](const auto& /*failure*/) {
+          if (--*left == 0) done();
+        });
+  }
+  if (*left == 0) scheduler_.defer(done);
+}
+
+void ListFollower::after_first_fetch(const std::string& label, const Task& task) {
+  const auto first = std::ranges::find_if(fetches_, [&](const Fetch& fetch) {
+    return fetch.label == label && fetch.reason == Reason::kStart;
+  });
+  if (first == fetches_.end()) return task();
+  first->waiting.emplace_back([task](const auto& /*failure*/) { task(); });
+}
+
+std::optional<ListFailure> ListFollower::failure(const std::string& label) const {
+  if (store_.entries().at(label).kind == Kind::kRetiredList) return retired();
+  return schedules_.contains(label) ? schedules_.at(label).failure : std::nullopt;
+}
+
+ListFollower::Fetch& ListFollower::start(const std::string& label, const ServiceKey& publisher,
+                                         Reason reason) {
+  const auto fetch = fetches_.insert(fetches_.end(), {label, publisher, reason});
+  fetch->download = download_(publisher, [this, fetch](const auto& result) {
+    const Fetch ended = std::move(*fetch);
+    fetches_.erase(fetch);
+    finish(ended, result);
+  });
+  return *fetch;
+}
+
+void ListFollower::finish(const Fetch& fetch, const std::variant<Bytes, ListFailure>& result) {
+  const Bytes* file = std::get_if<Bytes>(&result);
+  const bool is_wanted = fetch.reason == Reason::kFollow || is_followed(fetch);
+  const auto failure = !is_wanted        ? unfollowed()
+                       : file != nullptr ? store(fetch, *file)
+                                         : std::get<ListFailure>(result);
+  if (is_followed(fetch)) schedule_next(fetch, failure);
+  if (!failure) return;
+  for (const Done& done : fetch.waiting) done(failure);
+}
+
+std::optional<ListFailure> ListFollower::store(const Fetch& fetch, const Bytes& file) try {
+  auto opened = open_list(fetch.publisher, file);
+  if (const auto* error = std::get_if<ListError>(&opened)) return refusal_of(*error);
+  const DiskDone stored = [waiting = fetch.waiting](const std::optional<std::string>& why) {
+    for (const Done& done : waiting) {
+      done(why ? std::optional(ListFailure{"failed", *why}) : std::nullopt);
+    }
+  };
+  if (!store_.put_list(fetch.label, fetch.publisher, std::get<NameList>(std::move(opened)), stored))
+    return refusal_of(ListError::kOlder);
+  return std::nullopt;
+} catch (const Error& error) {
+  // The label or the last place was taken during the fetch.
+  return ListFailure{"failed", error.what()};
+}
+
+bool ListFollower::is_followed(const Fetch& fetch) const {
+  const auto entry = store_.entries().find(fetch.label);
+  return entry != store_.entries().end() && entry->second.kind == Kind::kList &&
+         entry->second.service == fetch.publisher;
+}
+
+void ListFollower::schedule_next(const Fetch& last, const std::optional<ListFailure>& failure) {
+  if (failure && failure->is_retired) {
+    log::warning("the list '{}' is dropped: {}", last.label, retired().message);
+    schedules_.erase(last.label);
+    return store_.retire_list(last.label);
+  }
+  Schedule& schedule = schedules_.try_emplace(last.label, scheduler_).first->second;
+  const auto before = std::exchange(schedule.failure, failure);
+  if (failure && (!before || before->message != failure->message)) {
+    log::warning("the list '{}' was not updated: {}", last.label, failure->message);
+  }
+  schedule.failures = failure ? schedule.failures + 1 : 0;
+  const Duration mean = failure ? doubled(gap_ / kRetrySooner, schedule.failures - 1, gap_) : gap_;
+  schedule.next.start(random_.between(mean / 2, mean * 3 / 2),
+                      [this, label = last.label, publisher = last.publisher] {
+                        start(label, publisher, Reason::kUpdate);
+                      });
+}
+
+}  // namespace lh

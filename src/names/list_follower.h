@@ -1,0 +1,76 @@
+#pragma once
+
+#include <list>
+
+#include "base/random.h"
+#include "names/name_store.h"
+
+namespace lh {
+
+// Why a list was not brought up to date.
+struct ListFailure {
+  // A word for programs, as in docs/errors.md.
+  std::string error;
+  // It holds no address.
+  std::string message;
+  bool is_retired = false;
+};
+ListFailure refusal_of(ListError error);
+
+// Keeps a store's lists up to date. It fetches each one whole when it starts, and then at random
+// gaps. No lookup of a name reaches it, so no fetch can show that one was made.
+class ListFollower {
+ public:
+  using Downloaded = std::function<void(const std::variant<Bytes, ListFailure>&)>;
+  // Gets a publisher's file, and calls back once, unless what it returns is destroyed first.
+  using Download = std::function<std::shared_ptr<void>(const ServiceKey&, Downloaded)>;
+  using Done = std::function<void(const std::optional<ListFailure>&)>;
+
+  // `gap` is the mean time between two fetches of a list.
+  ListFollower(Scheduler& scheduler, Random& random, NameStore& store, Download download,
+               Duration gap);
+
+  // Fetches the list now, and follows it only if that works. Both throw as the store does.
+  void follow(const std::string& label, const ServiceKey& publisher, const Done& done);
+  void unfollow(const std::string& label, const DiskDone& done);
+  // Fetches every list now.
+  void refresh(const Task& done);
+  // Runs `task`, perhaps at once, when the fetch that it began with is over for that label.
+  void after_first_fetch(const std::string& label, const Task& task);
+
+  // Of that list's last fetch.
+  std::optional<ListFailure> failure(const std::string& label) const;
+
+ private:
+  enum class Reason : std::uint8_t { kStart, kUpdate, kFollow };
+  struct Fetch {
+    std::string label;
+    ServiceKey publisher;
+    Reason reason;
+    std::vector<Done> waiting;
+    std::shared_ptr<void> download;
+  };
+  struct Schedule {
+    explicit Schedule(Scheduler& scheduler) : next(scheduler) {}
+
+    Timer next;
+    std::int64_t failures = 0;
+    std::optional<ListFailure> failure;
+  };
+
+  Fetch& start(const std::string& label, const ServiceKey& publisher, Reason reason);
+  void finish(const Fetch& fetch, const std::variant<Bytes, ListFailure>& result);
+  std::optional<ListFailure> store(const Fetch& fetch, const Bytes& file);
+  bool is_followed(const Fetch& fetch) const;
+  void schedule_next(const Fetch& last, const std::optional<ListFailure>& failure);
+
+  Scheduler& scheduler_;
+  Random& random_;
+  NameStore& store_;
+  const Download download_;
+  const Duration gap_;
+  std::map<std::string, Schedule> schedules_;
+  std::list<Fetch> fetches_;
+};
+
+}  // namespace lh

@@ -1,0 +1,134 @@
+"""Names for addresses: a client's own, and those of lists that it follows. See docs/names.md."""
+
+import json
+import socket
+import subprocess
+from types import SimpleNamespace
+
+import pytest
+from harness import PATIENCE, eventually, read_all, run
+from harness.enclosed import as_user, needs_root
+
+LIST = "/.well-known/lanternhouse-names"
+GET = "GET / HTTP/1.0\r\n\r\n"
+
+
+@pytest.fixture(scope="module")
+def sites(shared_lab, network):
+    pages = {name: {"/": name.encode()} for name in ("paper", "old", "new")}
+    ports = {name: {80: shared_lab.site(site)} for name, site in pages.items()}
+    host = shared_lab.host_many(network, ports)
+    addresses = {name: host.address_of(name) for name in pages}
+    yield SimpleNamespace(host=host, served=pages["paper"], **addresses)
+    host.stop()
+
+
+def name(client, verb, *words):
+    result = run("name", verb, "--state", client.state, "--json", *words, status=None)
+    answer = json.loads(result.stdout)
+    assert (result.returncode != 0) == ("error" in answer)
+    return answer
+
+
+def signed(lab, sites, signer="paper", **names):
+    folder = lab.folder("list")
+    (folder / "names.toml").write_text("".join(f'{it} = "{names[it]}"\n' for it in names))
+    run("name", "sign", "--state", sites.host.state, signer, "names.toml", "--out=list", cwd=folder)
+    return (folder / "list").read_bytes()
+
+
+def test_a_listed_name_leads_the_same_way_by_every_door_and_follows_an_update(lab, network, sites):
+    tips, port = "tips.paper.lantern", lab.port()
+    client = lab.client(network, f"--forward=127.0.0.1:{port}={tips}:80")
+    curl = ["curl", "-qs", "--noproxy", "*", f"http://{tips}/"]
+
+    def pages():
+        with socket.create_connection(("127.0.0.1", port), PATIENCE) as stream:
+            stream.sendall(GET.encode())
+            forwarded = read_all(stream).decode()
+        answers = [
+            forwarded,
+            client.get(tips).decode(),
+            client.curl(f"http://{tips}/", http=True).stdout.decode(),
+            run("connect", "--state", client.state, f"{tips}:80", input=GET, status=None).stdout,
+            run("run", "--state", client.state, *curl, status=None).stdout,
+        ]
+        return [answer.split()[-1] for answer in answers]
+
+    sites.served[LIST] = signed(lab, sites, tips=sites.old)
+    assert name(client, "follow", "paper", sites.paper)["count"] == 1
+    assert pages() == ["old"] * 5 and "error" not in client.ask("check", f"{tips}:80")
+
+    sites.served[LIST] = signed(lab, sites, tips=sites.new)
+    assert "error" not in name(client, "refresh")
+    assert pages() == ["new"] * 5
+    assert name(client, "list")["names"] == [{"name": tips, "address": sites.new}]
+    eventually(lambda: f"the address of {tips} has changed" in client.log.read_text())
+
+    assert name(client, "unfollow", "paper") == {"unfollowed": "paper"}
+    assert client.ask("check", tips)["error"] == "unknown_name"
+    assert "unknown_name" in run("connect", "--state", client.state, f"{tips}:80", status=1).stderr
+    run("run", "--state", client.state, "getent", "hosts", tips, status=2)
+
+
+def test_a_forged_older_or_oversized_list_is_refused(lab, network, sites):
+    client = lab.client(network)
+    assert name(client, "follow", "paper", sites.old)["error"] == "no_list"
+    older = signed(lab, sites, tips=sites.old)
+    sites.served[LIST] = signed(lab, sites, tips=sites.new)
+    assert "error" not in name(client, "follow", "paper", sites.paper)
+    for file, cause in [
+        (signed(lab, sites, "old", tips=sites.old), "not signed by"),
+        (older, "older"),
+        (older + bytes(1 << 16), "over 64 KiB"),
+    ]:
+        sites.served[LIST] = file
+        answer = name(client, "refresh")
+        assert answer["error"] == "bad_list" and cause in answer["message"]
+        assert client.get("tips.paper.lantern") == b"new"
+
+
+def test_a_changed_name_takes_no_client_key_with_it(lab, network):
+    site = lab.site({"/": b"private"})
+    first, second = (lab.host(network, {80: site}, "--any-key") for _ in range(2))
+    client = lab.client(network)
+    run("client", "key", "--state", client.state, first.address)
+    assert name(client, "add", "Wiki", first.address)["name"] == "wiki.lantern"
+    assert client.get("wiki.lantern") == b"private"
+    name(client, "add", "wiki", second.address)
+    assert b"key_missing" in client.curl("http://wiki.lantern/", http=True).stdout
+    eventually(lambda: "the address of wiki.lantern has changed" in client.log.read_text())
+
+
+@needs_root
+def test_another_user_has_the_names_only_if_allowed(lab, network, sites):
+    client = lab.client(network, "--keys-for=4002")
+    name(client, "add", "wiki", sites.old)
+
+    def page_for(user):
+        proxy = ["--proxy", f"http://127.0.0.1:{client.http_port}", "--noproxy", ""]
+        curl = ["curl", "-qs", *proxy, "http://wiki.lantern/"]
+        return subprocess.check_output([*as_user(user), *curl], cwd="/")
+
+    assert page_for(4002) == b"old" and b"unknown_name" in page_for(4003)
+
+
+def test_mistakes_get_one_line(lab, client, sites):
+    state = ["--state", client.state]
+    file = lab.folder("list") / "names.toml"
+    sign = ["sign", "--state", sites.host.state, "--out", file.with_name("list")]
+    for words, text, status, cause in [
+        (["add", "tïps", sites.old, *state], "", 2, "a to z"),
+        (["add", sites.new, sites.old, *state], "", 2, "1 to 32"),
+        (["add", "tips", "wiki.lantern", *state], "", 2, "56 characters"),
+        (["follow", "a.b", sites.paper, *state], "", 2, "a to z"),
+        (["remove", "tips", *state], "", 1, "no name 'tips'"),
+        ([*sign, "paper", file], '\ntips = "a.lantern"', 2, "names.toml:2"),
+        ([*sign, "paper", file], f'a.b = "{sites.old}"', 2, "a to z"),
+        ([*sign, "paper", file], f'a = "{sites.old}"\nA = "{sites.new}"', 2, "twice"),
+        ([*sign, "other", file], "", 2, "identity key"),
+    ]:
+        file.write_text(text)
+        error = run("name", *words, status=status).stderr
+        assert cause in error and error.count("\n") == 1
+    assert not file.with_name("list").exists()
