@@ -5,11 +5,13 @@ import shlex
 import shutil
 import subprocess
 import tempfile
+import time
 from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
 from harness import PATIENCE, Lab, eventually, run
+from harness.backends import Site
 from harness.guides import Guide
 from harness.machines import Internet
 from harness.servers import running
@@ -50,10 +52,9 @@ const body = JSON.stringify([before, candidates, new Date().getTimezoneOffset(),
 document.cookie = "seen=before; max-age=9999";
 fetch("/report", {method: "POST", body});
 </script>"""
-# It sets a cookie, probes for another of the reader's names, and reloads once its own has moved.
+# It sets a cookie, and reloads once its name has moved.
 NAMED_PAGE = b"""<script type=module>
 document.cookie = "login=1";
-await fetch("http://wiki.lantern/probe", {method: "POST", mode: "no-cors"}).catch(() => null);
 await fetch("/report", {method: "POST", body: [location.host, document.cookie, isSecureContext]});
 while ((await fetch("/poll", {redirect: "manual"}).catch(() => ({}))).type != "opaqueredirect") {
   await new Promise(end => setTimeout(end, 200));
@@ -220,7 +221,13 @@ def test_other_programs(world, lab):
 
 def test_a_name_opens_in_a_browser_and_follows_its_list(world, lab):
     pages = {"paper": {}, "old": {"/": NAMED_PAGE}, "new": {"/": MOVED_PAGE}}
-    ports = {name: {80: lab.site(site, unix=True)} for name, site in pages.items()}
+
+    def slow_list(stream):
+        time.sleep(1)  # So that a browser which did not wait for it would go by the stored list.
+        Site(pages["paper"])(stream)
+
+    ports = {name: {80: lab.site(pages[name], unix=True)} for name in ("old", "new")}
+    ports["paper"] = {80: lab.backend(slow_list, unix=True)}
     host = lab.host_many(world.network, ports, prefix=world.machine.prefix)
     guide, home = new_reader(world, lab, host.address_of("paper"))
 
@@ -241,21 +248,22 @@ def test_a_name_opens_in_a_browser_and_follows_its_list(world, lab):
         env = guide.env | {"XDG_RUNTIME_DIR": lab.enter_context(tempfile.TemporaryDirectory())}
         with running(*browse, headless(lab.folder("bin"), "chromium"), env=env):
             assert report_to("old") == "tips.paper.lantern,login=1,true"
-            assert "/probe" not in pages["paper"]
             publish("new")
             guide.run("Names")
             assert report_to("new") == f"{host.address_of('new')},"
         guide.run("Names")
         assert run("name", "list", env=guide.env).stdout == "no names\n"
         run("name", "follow", "paper", host.address_of("paper"), env=guide.env)
+        run("name", "add", "wiki", host.address_of("old"), env=guide.env)
 
     # With no client running, the first request must already go by the newest list.
     publish("old")
     body = """for word; do case $word in --proxy-server=*) proxy=${word#*=};; esac; done
-        curl -sf --proxy "$proxy" -o "$0.page" $word"""
+        curl -s --proxy "$proxy" -o "$0.probe" http://wiki.lantern/ -o "$0.page" $word"""
     browser = script(lab.folder("bin"), "chromium", body)
     subprocess.run([*browse, browser], env=env, check=True, timeout=5 * PATIENCE)
     assert browser.with_suffix(".page").read_bytes() == NAMED_PAGE
+    assert "unknown_name" in browser.with_suffix(".probe").read_text()
 
     state = home / ".local/state/lanternhouse/client"
     eventually(lambda: run("status", "--state", state, status=None).returncode, "the client's end")
