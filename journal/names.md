@@ -72,6 +72,22 @@ A client key's file is named by a salted hash, which works since the visitor sup
 dictionary words, `name list` could not work, and a publisher's address must be read with no input at all. Sealing under a key in the same folder hides nothing from whoever has the folder.
 So the file is plain, lies in `keys/` with the other secrets, and the docs say so. It is not written by a lookup or by an unchanged fetch.
 
+## Checks
+
+Six faults were planted, one at a time: no check of the signature, none of the serial, names for every user, a window that knows every name, one that passes a moved name on, and one that does not wait for its list.
+The end-to-end tests first caught four. Chromium's probe for another name never arrived even when it was allowed, probably as mixed content, and on loopback the list always came before the browser had started.
+With curl as the prober and a publisher that takes a second, they catch all six.
+
+One run each, on a loaded machine with 16 relays on loopback and periods of 60 s:
+
+| | |
+|---|---|
+| `name follow`, 1,000 names in 65,075 bytes | 38 ms |
+| An update, with no command (gaps of 7.5 to 22.5 s) | 13 s |
+| 50 lookups at once inside `run`, with their processes | 123 ms |
+
+The browser's test also passed once with Firefox in place of Chromium.
+
 ## Left out
 
 The library takes only addresses. Its node has no control socket by which names could be added, and an application has its own contacts.

@@ -237,7 +237,7 @@ def test_a_name_opens_in_a_browser_and_follows_its_list(world, lab):
         pages["paper"]["/.well-known/lanternhouse-names"] = (home / "list").read_bytes()
 
     def report_to(service):
-        return eventually(lambda: pages[service].get("/report"), service, 3 * PATIENCE).decode()
+        return eventually(lambda: pages[service].get("/report"), service).decode()
 
     publish("old")
     client = [*guide.prefix, "lanternhouse", "client", "--socks=off", "--http=off"]
