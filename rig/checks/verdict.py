@@ -22,7 +22,7 @@ PROMISES: dict[str, list[Rule]] = {
     ],
     "streams": [visit_rules.whole_or_error, visit_rules.at_most_once],
     "logs": [node_rules.no_addresses],
-    "replies": [visit_rules.busy_not_silent],
+    "replies": [visit_rules.answered_once, visit_rules.busy_not_silent],
 }
 """The brief's five."""
 ALWAYS = [

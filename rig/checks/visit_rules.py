@@ -122,17 +122,13 @@ def isolated(timeline: Timeline) -> Finding:
     return finding
 
 
-def busy_not_silent(timeline: Timeline) -> Finding:
-    """Only an introduction that was turned away tests this. With faults, a circuit may close."""
+def answered_once(timeline: Timeline) -> Finding:
+    """Each of a flood's introductions ends once and in time, with or without faults."""
     finding = Finding()
-    turned_away = 0
     for flood in timeline["flood"]:
         got = flood["answer"]
         ends = "served", "busy", "gone", "unheard", "refused", "lost"
         outcomes = {key: got.get(key, 0) for key in ends}
-        # The tool sends an introduction again when it ends in any other way.
-        calm = timeline.is_calm(*span(flood))
-        repeated = sum(got.get("repeated", {}).values())
         finding.judge(
             flood,
             no_account=not got.get("sent"),
@@ -140,12 +136,25 @@ def busy_not_silent(timeline: Timeline) -> Finding:
             late=got.get("wait_s", {}).get("max", 0) > LONGEST_INTRODUCTION,
             late_from_point=got.get("longest_from_point_s", 0) > LONGEST_FROM_POINT,
             answered_twice=got.get("surplus"),
-            not_told_busy=calm and (repeated or not got.get("balanced")),
         )
-        finding.notes.update(outcomes | {"sent again": repeated})
-        turned_away += outcomes["busy"] if calm else 0
-    finding.cases = turned_away
+        finding.notes.update(outcomes | {"sent again": _repeats(flood)})
+    finding.cases = sum(flood["answer"].get("sent", 0) for flood in timeline["flood"])
     return finding
+
+
+def busy_not_silent(timeline: Timeline) -> Finding:
+    """Only an introduction that was turned away tests this. With faults, a circuit may close."""
+    finding = Finding()
+    calm = [flood for flood in timeline["flood"] if timeline.is_calm(*span(flood))]
+    for flood in calm:
+        finding.judge(flood, not_told_busy=_repeats(flood) or not flood["answer"].get("balanced"))
+    finding.cases = sum(flood["answer"].get("busy", 0) for flood in calm)
+    return finding
+
+
+def _repeats(flood: Event) -> int:
+    """The tool sends an introduction again if it is neither served nor told busy."""
+    return int(sum(flood["answer"].get("repeated", {}).values()))
 
 
 def honest_in_a_flood(timeline: Timeline) -> Finding:

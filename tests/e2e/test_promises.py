@@ -186,13 +186,13 @@ PLANTED = [
     ("true_errors refused_though_open", {"visit": refused("refused")}),
     ("isolated shared_session", {"late arrival": {"source": "fd00::20"}}),
     ("isolated real_source", {"visit arrival": {"source": "10.0.0.11"}}),
-    ("busy_not_silent silent", {"flood": {"answer": FLOOD | {"busy": 4, "silent": 1}}}),
-    ("busy_not_silent late", {"flood": {"answer": FLOOD | {"wait_s": {"max": 12.1}}}}),
-    ("busy_not_silent late_from_point", {"flood": {"answer": FLOOD | OVERDUE}}),
-    ("busy_not_silent answered_twice", {"flood": {"answer": FLOOD | {"surplus": 1}}}),
+    ("answered_once silent", {"flood": {"answer": FLOOD | {"busy": 4, "silent": 1}}}),
+    ("answered_once late", {"flood": {"answer": FLOOD | {"wait_s": {"max": 12.1}}}}),
+    ("answered_once late_from_point", {"flood": {"answer": FLOOD | OVERDUE}}),
+    ("answered_once answered_twice", {"flood": {"answer": FLOOD | {"surplus": 1}}}),
     ("busy_not_silent not_told_busy", {"flood": {"answer": FLOOD | {"balanced": False}}}),
     ("busy_not_silent not_told_busy", {"flood": {"answer": FLOOD | {"repeated": {"gone": 1}}}}),
-    ("busy_not_silent no_account", {"flood": {"answer": {}}}),
+    ("answered_once no_account", {"flood": {"answer": {}}}),
     ("honest_in_a_flood neither_served_nor_busy", {"honest": refused("timeout")}),
     ("reachable failed_or_slow", {"visit": refused("offline")}),
     ("reachable failed_or_slow", {"visit": {"first_byte": ORIGIN + 31}}),
@@ -208,9 +208,15 @@ def test_a_good_log_breaks_no_rule_and_tests_each():
     assert not violations({}) and not untested({}) and not list(validity.reasons(changed({})))
 
 
-def test_a_flood_that_the_host_kept_up_with_tests_nothing():
+def test_a_flood_that_the_host_kept_up_with_tests_no_busy_reply():
     easy = {"flood": {"answer": FLOOD | {"served": 9, "busy": 0}}}
     assert untested(easy) == {"busy_not_silent", "honest_in_a_flood"}
+
+
+def test_every_reply_to_a_flood_counts_though_a_fault_fell_in_it():
+    found = verdict.judge(changed({"flood": {"start": ORIGIN}}), RULES)
+    assert not found["busy_not_silent"].cases
+    assert found["answered_once"].cases == FLOOD["sent"]
 
 
 def test_a_run_that_is_never_calm_after_its_faults_tests_no_recovery():
