@@ -158,3 +158,13 @@ def test_the_first_byte_of_a_long_page_does_not_wait_for_the_rest_of_its_frame(t
         return json.loads(simulate(tmp_path / "pages.toml").stdout)["groups"]["all"]["p50_s"]
 
     assert median_wait(20000) < median_wait(1000) + 0.05
+
+
+def test_hellos_ride_in_lookups_only_if_the_scenario_asks(tmp_path):
+    def median_wait(top):
+        (tmp_path / "hellos.toml").write_text(top + TINY)
+        run = simulate(tmp_path / "hellos.toml")
+        assert run.returncode == 0, run.stderr
+        return json.loads(run.stdout)["groups"]["all"]["p50_s"]
+
+    assert median_wait('hellos = "in-lookup"') < median_wait("") - 0.15

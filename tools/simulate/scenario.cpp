@@ -89,7 +89,7 @@ class Reading {
     made.settling = span(file, "settling_s", 1s);
     made.mtu = count(file, "mtu", 576, 1500, 65535);
     choice(file, "congestion", {"cubic"});
-    made.hello_in_lookup = choice(file, "hellos", {"in-lookup", "separate"}).value_or(0) == 0;
+    made.hello_in_lookup = choice(file, "hellos", {"separate", "in-lookup"}).value_or(0) == 1;
     for (const TomlTable& table : file.tables("machines")) add_machines(table);
     const std::size_t authorities = total({}, &MachineGroup::authorities);
     const std::size_t relays = total({}, &MachineGroup::relays);
