@@ -8,6 +8,7 @@ add_subdirectory(library)
 install(DIRECTORY ../docs ../examples ../journal TYPE DOC USE_SOURCE_PERMISSIONS)
 install(FILES ../README.md ../CHANGELOG.md TYPE DOC)
 install(DIRECTORY examples/ DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples)
+install(DIRECTORY monitoring DESTINATION ${CMAKE_INSTALL_DATADIR}/lanternhouse)
 
 # The program writes these itself, with "~" in its defaults for the builder's home.
 install(CODE "
@@ -35,8 +36,10 @@ function(system_unit role command reload ports)
 endfunction()
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS systemd/daemon.service.in)
 # Port 443 is the one that a blocking network is most likely to let through.
-system_unit(relay relay "" CAP_NET_BIND_SERVICE)
-system_unit(bridge bridge "" CAP_NET_BIND_SERVICE)
+system_unit(relay relay "ExecReload=lanternhouse reload --state /var/lib/lanternhouse/relay"
+            CAP_NET_BIND_SERVICE)
+system_unit(bridge bridge "ExecReload=lanternhouse reload --state /var/lib/lanternhouse/bridge"
+            CAP_NET_BIND_SERVICE)
 system_unit(client client "" "")
 system_unit(authority authority "" CAP_NET_BIND_SERVICE)
 # To restart, the host starts its own successor, and names that as the unit's main process.

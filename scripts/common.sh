@@ -57,7 +57,7 @@ unpack_servers() {
   local folder package
   folder=$(mktemp -d)
   as_root apt-get -q update >&2 || true
-  (cd "$folder" && apt-get -q download busybox-static nginx openssh-server >&2)
+  (cd "$folder" && apt-get -q download busybox-static nginx openssh-server prometheus >&2)
   for package in "$folder"/*.deb; do dpkg -x "$package" "$folder/servers"; done
   mkdir -p "$folder/servers/archives/partial"
   as_root apt-get -qy install --download-only --reinstall --no-install-recommends \

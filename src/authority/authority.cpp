@@ -60,9 +60,10 @@ class Authority::Parts final : Council::World {
   Parts(Loop& loop, const Options& options);
 
   const NodeId& id() const { return key_.public_key(); }
-  const Roster& roster() const { return *view_.current(); }
+  const RosterView& view() const { return view_; }
   const std::vector<wire::Motion>& motions() const { return motions_.all(); }
   Json status() const;
+  Json totals() const { return totals_status(view_, census_); }
   std::vector<wire::Motion> motions_of(const NodeId& authority) const {
     const auto colleague = council_.colleagues().find(authority);
     if (colleague == council_.colleagues().end()) return {};
@@ -164,7 +165,8 @@ Authority::Parts::Parts(Loop& loop, const Options& options)
   if (options.measures) {
     scanner_.emplace(loop, view_,
                      Scanner::Options{id(), state_ / "capacities", options.source,
-                                      [this] { return trouble().has_value(); }});
+                                      [this] { return trouble().has_value(); },
+                                      [this] { return census_.load().in_use; }});
   }
   listen(options);
 }
@@ -335,7 +337,7 @@ Json Authority::Parts::status() const {
           {"epoch", epoch_of(roster.height())},
           {"forked", view_.forked()},
           {"head", to_hex(view_.chain().head().bytes)},
-          {"usable", is_usable(view_, census_, why.has_value())},
+          {"usable", is_usable(view_, &census_, why.has_value())},
           {"relays", roster.relays().size()},
           {"relays_up", roster.count(Purpose::kAny)},
           {"relays_heard", reception_.heard(roster)},
@@ -352,7 +354,8 @@ Authority::~Authority() = default;
 
 const NodeId& Authority::id() const { return parts_->id(); }
 Json Authority::status() const { return parts_->status(); }
-const Roster& Authority::roster() const { return parts_->roster(); }
+Json Authority::totals() const { return parts_->totals(); }
+const RosterView& Authority::view() const { return parts_->view(); }
 const std::vector<wire::Motion>& Authority::motions() const { return parts_->motions(); }
 std::vector<wire::Motion> Authority::motions_of(const NodeId& authority) const {
   return parts_->motions_of(authority);

@@ -4,7 +4,7 @@
 #include "authority/withdrawals.h"
 #include "base/json.h"
 #include "roster/network_file.h"
-#include "roster/roster.h"
+#include "roster/view.h"
 #include "runtime/loop.h"
 #include "wire/agreement.h"
 
@@ -37,8 +37,11 @@ class Authority {
   // Has "healthy", "trouble", "height", "relays_up" and "usable": whether the present period has a
   // ring with k members up, and both colours have a guard.
   Json status() const;
+  // See totals_status.
+  Json totals() const;
   // Good until the loop next runs.
-  const Roster& roster() const;
+  const Roster& roster() const { return *view().current(); }
+  const RosterView& view() const;
 
   // Those of another authority that are not yet carried.
   std::vector<wire::Motion> motions_of(const NodeId& authority) const;

@@ -93,8 +93,16 @@ void Census::beat(const NodeId& id, const wire::Beat& beat) {
   const auto found = relays_.find(id);
   if (found == relays_.end()) return;
   hear(found->second);
+  found->second.load = beat.extensions.get<wire::LoadReport>();
   const auto has_it = [&](const RingPtr& ring) { return ring->has(id); };
   if (std::ranges::any_of(view_->rings(), has_it)) seats_.hear(id, beat);
+}
+
+NetworkLoad Census::load() const {
+  return sum_loads(*view_.current(), [this](const NodeId& id) {
+    const Watched* relay = find(id);
+    return relay != nullptr ? relay->load : std::nullopt;
+  });
 }
 
 void Census::hear(Watched& relay) {

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "authority/network_load.h"
 #include "authority/restart_pacer.h"
 #include "authority/seat_repair.h"
 #include "base/scheduler.h"
@@ -33,6 +34,8 @@ class Census {
   bool doubts_itself() const;
   // Whether it misses that relay, though it marks none down for now.
   bool in_doubt(const NodeId& id) const;
+  NetworkLoad load() const;
+  const SeatRepair& seats() const { return seats_; }
   // The wishes may have changed.
   Callback<> on_change;
 
@@ -51,6 +54,7 @@ class Census {
     // When it was last heard after missing a beat.
     Time late_at = Time::min();
     std::optional<Time> hung_up;
+    std::optional<wire::LoadReport> load;
   };
 
   void hear(Watched& relay);

@@ -1,6 +1,7 @@
 #include "authority/listing.h"
 
 #include "roster/classes.h"
+#include "roster/eligibility.h"
 #include "roster/network_file.h"
 #include "roster/parameters.h"
 
@@ -22,19 +23,6 @@ std::uint32_t weight_of(const RosterState& state, const RelayInfo& relay) {
       {relay.capacity, relay.declared > 0 ? relay.declared : UINT32_MAX, most_weight(state)});
 }
 
-// Whether enough measured relays are up to make a path through any other. If not, newcomers must
-// not wait to be measured, or a network that has lost most of its relays would get no new ones.
-bool can_measure(const RosterState& state) {
-  int guards = 0;
-  int visible = 0;
-  for (const RelayInfo& relay : state.relays) {
-    if (!relay.measured || !relay.up() || !has_role(relay)) continue;
-    ++(relay.guard ? guards : visible);
-    if (guards >= 3 && visible >= 2) return true;
-  }
-  return false;
-}
-
 // Founders are taken at their word, as they are spared probation: nothing can be measured before
 // they have their classes.
 std::uint32_t first_guess(const RosterState& state, std::uint32_t declared) {
@@ -47,11 +35,6 @@ Kin kin_of(const RosterState& state, const wire::Description& relay) {
   Kin kin = subnets_of(relay.addresses, state.parameters);
   kin.family = ruling != nullptr && ruling->family ? *ruling->family : relay.family;
   return kin;
-}
-
-bool approved(const RosterState& state, const NodeId& id) {
-  const Ruling* ruling = find_by_id(state.rulings, id);
-  return ruling != nullptr && ruling->approved;
 }
 
 // A whole /64 is one machine.
@@ -163,11 +146,7 @@ RelayInfo as_measured(const RosterState& state, RelayInfo relay, std::uint32_t c
 }
 
 bool awaits_role(const RosterState& state, const RelayInfo& relay) {
-  if (has_role(relay) || relay.weight == 0) return false;
-  if (relay.relay_class != RelayClass::kNone) return true;
-  return state.time - relay.listed >= probation(state) &&
-         (state.admission == RelayAdmission::kAll || approved(state, relay.id)) &&
-         (relay.measured || !can_measure(state));
+  return !has_role(relay) && !first_lack(state, relay);
 }
 
 std::optional<Ruling> class_to_remember(const RosterState& state, const RelayInfo& relay) {

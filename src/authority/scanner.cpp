@@ -4,6 +4,7 @@
 #include "authority/measurement.h"
 #include "base/log.h"
 #include "crypto/key_file.h"
+#include "roster/classes.h"
 
 namespace lh {
 namespace {
@@ -18,9 +19,10 @@ constexpr std::chrono::seconds kTurn = 30s;
 constexpr std::chrono::seconds kOpenPartOfTurn = 23s;
 constexpr std::size_t kRelaysForEachAtOnce = 40;
 
-// 3 MB/s for all authorities together, with a day's worth saved up.
-constexpr Duration kMegabyteGap = Duration(1s) / 3;
-constexpr std::int64_t kMostSaved = 24h / kMegabyteGap;
+// A smaller network is measured within minutes, which is kinder than hours of wrong weights.
+constexpr std::size_t kFewestRelaysPaced = 32;
+// Long enough for a second result, which is often higher than the first.
+constexpr std::chrono::minutes kNewFor{15};
 
 }  // namespace
 
@@ -34,12 +36,14 @@ bool has_turn(const Roster& roster, const NodeId& authority, const NodeId& relay
   return place % all.size() == load<std::uint32_t>(relay.bytes) % at_once;
 }
 
-Scanner::Scanner(Loop& loop, const RosterView& view, Options options)
+Scanner::Scanner(Loop& loop, RosterView& view, Options options)
     : loop_(loop),
       view_(view),
       options_(std::move(options)),
       record_(loop, options_.file),
-      budget_(kMegabyteGap, kMostSaved) {
+      subscription_(view.subscribe([this] {
+        if (!seen_open_ && has_opened(view_->state())) seen_open_ = view_->time();
+      })) {
   timer_.start(kRestAtStart, [this] { tick(); });
 }
 
@@ -53,12 +57,19 @@ std::vector<wire::CapacityStep> Scanner::steps() const {
 }
 
 void Scanner::tick() {
-  const RelayInfo* relay = budget_.left(loop_.now()) > 0 ? next_relay() : nullptr;
-  if (relay == nullptr || options_.in_trouble()) return timer_.start(kTick, [this] { tick(); });
+  in_use_ = view_->count(Purpose::kAny) >= kFewestRelaysPaced && options_.in_use();
+  const RelayInfo* relay = next_relay();
+  const auto fund = relay != nullptr ? fund_for(*relay, view_.now()) : std::nullopt;
+  if (!fund || options_.in_trouble()) return timer_.start(kTick, [this] { tick(); });
   prefers_newcomer_ = !prefers_newcomer_;
   measurement_ = std::make_unique<Measurement>(loop_, options_.source, *view_.current(), *relay,
                                                std::bind_front(&Scanner::estimate, this));
-  measurement_->on_done = std::bind_front(&Scanner::finish, this, relay->id);
+  measurement_->on_done = std::bind_front(&Scanner::finish, this, relay->id, *fund);
+}
+
+std::optional<MeasuringBudget::Fund> Scanner::fund_for(const RelayInfo& relay, WallTime now) const {
+  const bool newcomer = seen_open_ && relay.listed > *seen_open_ && now < relay.listed + kNewFor;
+  return budget_.fund_for(in_use_, newcomer, loop_.now());
 }
 
 // The newest that was never measured takes turns with the one that has been due for longest, so
@@ -69,7 +80,7 @@ const RelayInfo* Scanner::next_relay() const {
   const RelayInfo* longest = nullptr;
   WallTime longest_due = now;
   for (const RelayInfo& relay : view_->relays()) {
-    if (!relay.up() || relay.weight == 0 ||
+    if (!relay.up() || relay.weight == 0 || !fund_for(relay, now) ||
         !has_turn(*view_.current(), options_.self, relay.id, now)) {
       continue;
     }
@@ -88,9 +99,10 @@ std::optional<double> Scanner::estimate(const RelayInfo& relay) const {
   return std::max(rate_of(own), relay.measured ? relay.weight : 0);
 }
 
-void Scanner::finish(const NodeId& id, std::optional<double> rate) {
+void Scanner::finish(const NodeId& id, MeasuringBudget::Fund fund, std::optional<double> rate) {
   const std::uint64_t received = std::exchange(measurement_, nullptr)->received();
-  budget_.spend(loop_.now(), received * view_->authorities().size() / 1'000'000);
+  budget_.spend(fund, received, view_->authorities().size(),
+                view_->count(Purpose::kGuard) + view_->count(Purpose::kDirectory), loop_.now());
   if (!rate || options_.in_trouble()) return timer_.start(kRestAfterYielding, [this] { tick(); });
   log::debug("relay {} carried {:.0f} kB/s, in a test of {} kB", to_text(id), *rate,
              received / 1000);

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "authority/capacity_record.h"
-#include "base/allowance.h"
+#include "authority/measuring_budget.h"
 #include "roster/view.h"
 #include "runtime/loop.h"
 
@@ -18,9 +18,11 @@ class Scanner {
     std::optional<Endpoint> source;
     // While this is true, nothing is measured.
     std::function<bool()> in_trouble;
+    // See NetworkLoad.
+    std::function<bool()> in_use;
   };
 
-  Scanner(Loop& loop, const RosterView& view, Options options);
+  Scanner(Loop& loop, RosterView& view, Options options);
   ~Scanner();
 
   // For a wire::Report.
@@ -28,20 +30,24 @@ class Scanner {
 
  private:
   void tick();
+  std::optional<MeasuringBudget::Fund> fund_for(const RelayInfo& relay, WallTime now) const;
   const RelayInfo* next_relay() const;
   std::optional<double> estimate(const RelayInfo& relay) const;
-  void finish(const NodeId& id, std::optional<double> rate);
+  void finish(const NodeId& id, MeasuringBudget::Fund fund, std::optional<double> rate);
 
   Loop& loop_;
   const RosterView& view_;
   const Options options_;
   Random random_;
   CapacityRecord record_;
-  // In megabytes downloaded, times the number of authorities.
-  Allowance<> budget_;
+  MeasuringBudget budget_;
+  bool in_use_ = false;
+  // When it first saw the network open. Only relays that were listed later are newcomers.
+  std::optional<WallTime> seen_open_;
   bool prefers_newcomer_ = false;
   std::unique_ptr<Measurement> measurement_;
   Timer timer_{loop_};
+  RosterView::Subscription subscription_;
 };
 
 // Whether that authority may begin to measure that relay now. Two that measured it at once would

@@ -21,6 +21,8 @@ class SeatRepair {
 
   // Whether it has said so for the removal delay.
   bool cannot_store(const Roster& roster, const NodeId& id) const;
+  // Whether it has lately said that it counts there.
+  bool is_ready(const NodeId& id, const ArcOfPeriod& arc, Generation generation) const;
   void wish_replacing(const Roster& roster, const Ring& ring, const NodeId& failed,
                       std::vector<wire::Wish>& wishes) const;
 
@@ -31,8 +33,6 @@ class SeatRepair {
     // When it last could store, or else was first heard.
     Time stored_at;
   };
-
-  bool is_ready(const NodeId& id, const ArcOfPeriod& arc, Generation generation) const;
 
   const Scheduler& scheduler_;
   std::map<NodeId, Heard> heard_;

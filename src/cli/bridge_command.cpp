@@ -10,6 +10,7 @@
 #include "config/bandwidth.h"
 #include "crypto/key_file.h"
 #include "daemon/daemon.h"
+#include "daemon/network_status.h"
 #include "relay/bridge_relay.h"
 
 namespace lh {
@@ -72,7 +73,7 @@ int run_bridge(const Arguments& arguments) {
 
   Daemon daemon(arguments, "bridge");
   const bool had_key = exists(options.state / "keys" / "node.key");
-  const BridgeRelay bridge(daemon.loop(), options);
+  BridgeRelay bridge(daemon.loop(), options);
   move_transport_files(options.state / "transport", transport_folder);
   if (had_key && !exists(transport_folder)) {
     log::warning("{} is missing, so the bridge's old line may no longer work",
@@ -86,6 +87,12 @@ int run_bridge(const Arguments& arguments) {
       trimmed(fmt::format("{} {} {} {} {}", offered->name, advertised.to_string(),
                           name_of(options.colour), to_text(bridge.id()), offered->arguments)));
   daemon.print(line);
+  answer_network_status(daemon.control(), bridge.roster());
+  daemon.reload = [&](const DiskDone& done) {
+    bridge.set_bandwidth(read_bandwidth(arguments.reread({"bandwidth"})));
+    log::info("reloaded");
+    done(std::nullopt);
+  };
   return daemon.run([&] {
     Json status = bridge.status();
     status["line"] = line;

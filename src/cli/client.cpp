@@ -6,6 +6,7 @@
 #include "cli/commands.h"
 #include "client/list_download.h"
 #include "daemon/daemon.h"
+#include "daemon/network_status.h"
 #include "daemon/serve_config.h"
 #include "daemon/sleep.h"
 #include "daemon/visiting.h"
@@ -100,6 +101,7 @@ int run_client(const Arguments& arguments) {
                          std::bind_front(&Client::connect, &client), client.proxy_options());
   }
   answer_keys(daemon.control(), node.keyring(daemon.state()));
+  answer_network_status(daemon.control(), client.roster());
   answer_sleep(daemon, node);
   std::list<Forward> forwards;
   for (const auto& [local, destination] : routes) {

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
+#include "cli/running.h"
 #include "control/ask.h"
 #include "wire/roster.h"
 
@@ -14,8 +15,18 @@ std::string joined(const Json& texts) {
   return fmt::format("{}", fmt::join(texts.get<std::vector<std::string>>(), " "));
 }
 
-std::string authority_lines(const Json& answer) {
-  std::string text = fmt::format("Authorities: {}\n", answer.value("quorum", ""));
+bool is_from_authority(const Json& answer) { return answer.contains("restart"); }
+
+std::string card_lines(const Json& answer) {
+  std::string text;
+  for (const Json& row : answer.at("authorities")) {
+    text += fmt::format("  {}  {}\n", row.value("id", ""), joined(row.at("addresses")));
+  }
+  return text;
+}
+
+std::string council_lines(const Json& answer) {
+  std::string text;
   for (const Json& row : answer.at("authorities")) {
     const bool heard = row.at("in_touch");
     text += fmt::format("  {}  {:<10} {:<7} {}{}\n", row.value("id", ""),
@@ -71,28 +82,33 @@ std::string relay_lines(const Json& answer, bool each) {
                     row.at("up") ? "up" : "DOWN", row.value("version", ""), row.value("weight", 0),
                     row.value("colour", ""), joined(row.at("addresses")), joined(row.at("roles")),
                     rates_text(row), family.empty() ? "" : "  family " + family);
-    if (const std::string contact = row.at("contact"); !contact.empty())
+    if (const std::string contact = row.value("contact", ""); !contact.empty())
       text += "    " + contact + "\n";
   }
   return text;
 }
 
 std::string network_text(const Json& answer, bool each_relay) {
+  const Height height = answer.value("height", Height{});
+  const char* unusable = height > 0 ? "NOT USABLE: it needs more relays" : "NOT USABLE";
   std::string text =
-      fmt::format("Roster: entry {}, {}\n", answer.value("height", Height{}),
-                  answer.at("usable") ? "usable" : "NOT USABLE: it needs more relays");
+      fmt::format("Roster: entry {}, {}\n", height, answer.at("usable") ? "usable" : unusable);
   if (answer.at("trouble").is_string()) text += "Trouble: " + answer.value("trouble", "") + "\n";
   text += "Parameters:\n";
   for (const auto& item : answer.at("parameters").items()) {
     text += fmt::format("  {} {}\n", item.key(), item.value().get<std::string>());
   }
-  text += authority_lines(answer) + relay_lines(answer, each_relay);
+  text += fmt::format("Authorities: {}\n", answer.value("quorum", ""));
+  text += is_from_authority(answer) ? council_lines(answer) : card_lines(answer);
+  text += relay_lines(answer, each_relay);
   for (const Json& ring : answer.at("rings")) {
     text += fmt::format("Ring for period {}: {} members, {} removed\n", ring.at("period").dump(),
                         ring.at("members").dump(), ring.at("removed").dump());
   }
+  text += fmt::format("Arcs with no quorum: {}", answer.value("arcs_without_quorum", 0));
+  if (!is_from_authority(answer)) return text;
   const Json& restart = answer.at("restart");
-  return text + fmt::format("Restarting this authority now is {}: {}.",
+  return text + fmt::format("\nRestarting this authority now is {}: {}.",
                             restart.at("safe") ? "safe" : "NOT SAFE", restart.value("why", ""));
 }
 
@@ -101,14 +117,17 @@ std::string network_text(const Json& answer, bool each_relay) {
 Command network_status_command() {
   return {.name = "network status",
           .summary =
-              "Show the network as a running authority sees it, and whether it may be restarted.",
+              "Show the network as any running daemon sees it.\n"
+              "An authority also shows the votes, and whether it may be restarted.",
           .example = "lanternhouse network status --state ./authority --relays",
-          .options = {state_option("authority"),
+          .options = {running_state_option(),
                       {"relays", "", "List each relay", Option::kSwitch},
                       json_option()},
           .run = [](const Arguments& arguments) {
+            const Path state =
+                state_of_first(arguments, {"authority", "relay", "bridge", "host", "client"});
             return print_answer(
-                arguments, ask(arguments["state"].path(), {{"command", "network"}}),
+                arguments, ask(state, {{"command", "network"}}),
                 [&](const Json& answer) { return network_text(answer, arguments.flag("relays")); });
           }};
 }

@@ -11,8 +11,11 @@
 #include "daemon/daemon.h"
 #include "daemon/metrics.h"
 #include "daemon/motions.h"
+#include "daemon/network_status.h"
 #include "daemon/recovery.h"
+#include "daemon/test_visits.h"
 #include "feed/enrolment.h"
+#include "relay/duties.h"
 #include "relay/relay.h"
 #include "roster/classes.h"
 #include "runtime/folder_owner.h"
@@ -77,19 +80,33 @@ std::vector<Setting> addresses_of_relay(const Arguments& arguments) {
   return addresses;
 }
 
+// What a running relay can change.
+struct Limits {
+  std::uint64_t bandwidth = 0;
+  std::uint64_t quota = 0;
+};
+
+Limits read_limits(const Arguments& arguments) {
+  Limits limits;
+  limits.bandwidth = read_bandwidth(arguments);
+  // A steady rate, so that it is seldom spent: a guard that vanishes drives its users off.
+  if (const Setting* quota = arguments.find("quota")) {
+    limits.quota = quota->size();
+    if (limits.quota < kLeastQuota) quota->fail("must be at least 60GB");
+    const auto rate = std::max<std::uint64_t>(rate_within(limits.quota), kLeastBandwidth);
+    if (limits.bandwidth == 0 || rate < limits.bandwidth) limits.bandwidth = rate;
+  }
+  return limits;
+}
+
 Relay::Options relay_options(const Arguments& arguments) {
   const std::vector<Setting> addresses = addresses_of_relay(arguments);
   Relay::Options options;
   options.advertise = advertised(addresses);
   options.listen = listening(arguments);
-  options.bandwidth = read_bandwidth(arguments);
-  // A steady rate, so that it is seldom spent: a guard that vanishes drives its users off.
-  if (const Setting* quota = arguments.find("quota")) {
-    options.quota = quota->size();
-    if (options.quota < kLeastQuota) quota->fail("must be at least 60GB");
-    const auto rate = std::max<std::uint64_t>(rate_within(options.quota), kLeastBandwidth);
-    if (options.bandwidth == 0 || rate < options.bandwidth) options.bandwidth = rate;
-  }
+  const Limits limits = read_limits(arguments);
+  options.bandwidth = limits.bandwidth;
+  options.quota = limits.quota;
   if (const Setting* contact = arguments.find("contact")) {
     options.contact = trimmed(contact->text());
     if (!is_contact(options.contact))
@@ -154,7 +171,7 @@ class NameFollower {
 };
 
 int run_node(Daemon& daemon, const std::optional<Endpoint>& metrics_address,
-             std::string (*page)(const Json&), const std::function<Json()>& status) {
+             const std::function<std::string(Json)>& page, const std::function<Json()>& status) {
   std::optional<MetricsServer> metrics;
   if (metrics_address) {
     metrics.emplace(daemon.loop(), *metrics_address,
@@ -177,7 +194,18 @@ int run_relay(const Arguments& arguments) {
     }
     ++i;
   }
-  return run_node(daemon, metrics_address, relay_metrics, [&] { return relay.status(); });
+  answer_network_status(daemon.control(), relay.roster());
+  daemon.reload = [&](const DiskDone& done) {
+    const Limits limits = read_limits(arguments.reread({"bandwidth", "quota"}));
+    relay.set_limits(limits.bandwidth, limits.quota);
+    log::info("reloaded");
+    done(std::nullopt);
+  };
+  return run_node(daemon, metrics_address, relay_metrics, [&] {
+    Json status = duties_status(*relay.roster().current(), relay.id());
+    status.update(relay.status());
+    return status;
+  });
 }
 
 int run_authority(const Arguments& arguments) {
@@ -194,7 +222,14 @@ int run_authority(const Arguments& arguments) {
   answer_votes(daemon.control(), authority);
   answer_recovery(daemon.control(), authority, options);
   answer_network_status(daemon.control(), authority);
-  return run_node(daemon, metrics_address, authority_metrics, [&] { return authority.status(); });
+  std::optional<TestVisits> visits;
+  if (metrics_address && options.measures) visits.emplace(daemon.loop(), options.network);
+  const auto page = [&](Json status) {
+    status.update(authority.totals());
+    if (visits) status["test_visits"] = visits->status();
+    return authority_metrics(status);
+  };
+  return run_node(daemon, metrics_address, page, [&] { return authority.status(); });
 }
 
 void print_file(std::string_view text) { print_line(trimmed(text)); }

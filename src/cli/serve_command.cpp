@@ -7,6 +7,7 @@
 #include "daemon/daemon.h"
 #include "daemon/lender.h"
 #include "daemon/metrics.h"
+#include "daemon/network_status.h"
 #include "daemon/replacement.h"
 #include "daemon/serve_config.h"
 #include "daemon/serve_control.h"
@@ -207,6 +208,7 @@ int serve(const Arguments& arguments) {
     tenure.stop_replacing();
     node.drain_host(hurried ? 0s : given.drain, stop);
   };
+  answer_network_status(daemon.control(), host.origin().roster());
   answer_sleep(daemon, node);
   return daemon.run([&] { return node.host_status(); });
 }

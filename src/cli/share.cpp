@@ -8,6 +8,7 @@
 #include "cli/commands.h"
 #include "crypto/address.h"
 #include "daemon/daemon.h"
+#include "daemon/network_status.h"
 #include "daemon/serve_control.h"
 #include "daemon/sleep.h"
 #include "drop/inbox.h"
@@ -64,6 +65,7 @@ int serve_site(const Arguments& arguments, const std::string& role, const drop::
   service.key = Secret::generate();
   host.add(service);
   answer_rejoin(daemon.control(), host);
+  answer_network_status(daemon.control(), host.origin().roster());
   answer_sleep(daemon, node);
   host.on_reachable = [&](const std::string& /*name*/, const ServiceKey& key) {
     daemon.print(fmt::format("http://{}/", format_address(key)));

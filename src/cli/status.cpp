@@ -1,10 +1,10 @@
 #include <fmt/format.h>
-#include <unistd.h>
 
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
 #include "cli/commands.h"
+#include "cli/running.h"
 #include "control/ask.h"
 
 namespace lh {
@@ -14,38 +14,26 @@ constexpr Duration kStatusPatience = 10s;
 // Thousands of services take minutes to publish.
 constexpr Duration kRestartPatience = 30min;
 
-Json status_of(const Path& state) { return ask(state, {{"command", "status"}}, kStatusPatience); }
-
-// Without --state, the one daemon that runs in a default folder, or else in one of the package's.
-Json status_by_default() {
-  for (const Path& folder : {default_state(""), Path("/var/lib/lanternhouse")}) {
-    std::vector<std::string> running;
-    Json answer;
-    for (const char* role : {"client", "host", "relay", "bridge", "authority"}) {
-      // Only its own user and root can ask.
-      if (access((folder / role).c_str(), X_OK) != 0) continue;
-      Json status = status_of(folder / role);
-      if (status.value("error", "") == "not_running") continue;
-      running.push_back(folder / role);
-      answer = std::move(status);
-    }
-    if (running.size() == 1) return answer;
-    if (running.empty()) continue;
-    throw UsageError(fmt::format("choose a daemon with --state: {}", fmt::join(running, " or ")));
+// Without --state, the one daemon that runs.
+Path state_of_only(const Arguments& arguments) {
+  if (const Setting* state = arguments.find("state")) return state->path();
+  const auto running = running_daemons({"client", "host", "relay", "bridge", "authority"});
+  if (running.size() > 1) {
+    const std::vector<std::string> names(running.begin(), running.end());
+    throw UsageError(fmt::format("choose a daemon with --state: {}", fmt::join(names, " or ")));
   }
-  return status_of(default_state(""));
+  return running.empty() ? default_state("") : running.front();
 }
 
 int show_status(const Arguments& arguments) {
-  const Setting* state = arguments.find("state");
-  const Json status = state != nullptr ? status_of(state->path()) : status_by_default();
+  const Json status = ask(state_of_only(arguments), {{"command", "status"}}, kStatusPatience);
   if (const int failed = print_answer(arguments, status)) return failed;
   return arguments.flag("check") && !status.value("healthy", false) ? 1 : 0;
 }
 
-int restart(const Arguments& arguments, bool if_needed) {
+int restart(const Arguments& arguments, const Path& state, bool if_needed) {
   const Json request{{"command", "restart"}, {"if-needed", if_needed}};
-  return print_answer(arguments, ask(arguments["state"].path(), request, kRestartPatience));
+  return print_answer(arguments, ask(state, request, kRestartPatience));
 }
 
 }  // namespace
@@ -54,8 +42,7 @@ Command status_command() {
   return {.name = "status",
           .summary = "Show a running daemon's health, and why if it is unwell.",
           .example = "lanternhouse status --state ./host",
-          .options = {{"state", "DIR",
-                       "Its state folder (default: the one in use, yours or the package's)"},
+          .options = {running_state_option(),
                       {"check", "", "Exit with 1 if it is unwell", Option::kSwitch},
                       json_option()},
           .run = show_status};
@@ -63,16 +50,17 @@ Command status_command() {
 
 Command reload_command() {
   return {.name = "reload",
-          .summary = "Have a running host reread its file, and fail if it cannot.",
+          .summary = "Have a running host, relay or bridge reread its file, and fail if it cannot.",
           .example = "lanternhouse reload --state ./host",
-          .options = {state_option("host"),
+          .options = {running_state_option(),
                       {"or-restart", "",
-                       "Restart it if its program has been upgraded, or a setting takes that",
+                       "Restart a host if its program has been upgraded, or a setting takes that",
                        Option::kSwitch},
                       json_option()},
           .run = [](const Arguments& arguments) {
-            if (arguments.flag("or-restart")) return restart(arguments, true);
-            return print_answer(arguments, ask(arguments["state"].path(), {{"command", "reload"}}));
+            const Path state = state_of_first(arguments, {"host", "relay", "bridge"});
+            if (arguments.flag("or-restart")) return restart(arguments, state, true);
+            return print_answer(arguments, ask(state, {{"command", "reload"}}));
           }};
 }
 
@@ -84,7 +72,9 @@ Command restart_command() {
               "If the new process fails to start, the old one goes on.",
           .example = "lanternhouse restart --state ./host",
           .options = {state_option("host"), json_option()},
-          .run = [](const Arguments& arguments) { return restart(arguments, false); }};
+          .run = [](const Arguments& arguments) {
+            return restart(arguments, arguments["state"].path(), false);
+          }};
 }
 
 Command rejoin_command() {

@@ -186,7 +186,8 @@ void Daemon::try_reloading(const DiskDone& done) const {
     done(failure);
   };
   try {
-    if (!reload) throw Error("only a host rereads its file; restart this daemon instead");
+    if (!reload)
+      throw Error("only a host, relay or bridge rereads its file; restart this daemon instead");
     if (loop_.is_disk_held()) throw Error("another process is taking this host's place");
     reload(ended);
   } catch (const std::runtime_error& error) {

@@ -11,6 +11,7 @@ namespace {
 
 constexpr std::size_t kMostScrapes = 16;
 constexpr Duration kLongestScrape = 10s;
+constexpr std::uint64_t kKilobyte = 1000;
 
 struct Metric {
   // Of the status, as a JSON pointer less its first slash. A list gives its length, and a truth 0
@@ -18,6 +19,10 @@ struct Metric {
   const char* field;
   std::string_view name;
   std::string_view help;
+  // If the field is an object, its keys are the values of this label. None needs escaping.
+  std::string_view label{};
+  // What one of the field's units is in the metric's.
+  std::uint64_t scale = 1;
 };
 
 constexpr auto kOfHost = std::to_array<Metric>({
@@ -48,6 +53,8 @@ constexpr Metric kInstances{"instances", "service_instances",
 constexpr auto kOfRelay = std::to_array<Metric>({
     {"healthy", "healthy", "1 if status reports no trouble"},
     {"listed", "relay_listed", "1 if the roster has it up"},
+    {"approved", "relay_approved", "1 if the authorities have approved it"},
+    {"weight", "relay_weight_bytes_per_second", "Its weight in the roster", "", kKilobyte},
     {"roster_height", "roster_height", "The newest entry that it has"},
     {"links", "relay_links", "Open connections"},
     {"circuits", "relay_circuits", "Open circuits"},
@@ -68,21 +75,54 @@ constexpr auto kOfAuthority = std::to_array<Metric>({
     {"relays", "network_relays", "Relays that are listed"},
     {"relays_up", "network_relays_up", "Of those, relays that are up"},
     {"motions", "authority_votes_waiting", "Its own votes that are not yet carried"},
+    {"relays_measured", "network_relays_measured", "Relays that are up and have been measured"},
+    {"versions", "network_releases", "Relays that are up, by release", "version"},
+    {"capacity", "network_capacity_bytes_per_second", "The weight of the relays that are up",
+     "class", kKilobyte},
+    {"load", "network_load_bytes_per_second", "What all visible relays sent in their last minute",
+     "", kKilobyte},
+    {"arcs_without_quorum", "network_arcs_without_quorum", "Arcs on which a fetch would fail"},
+    {"test_visits/outcomes", "test_visits_total", "Its own first visits", "outcome"},
+    {"test_visits/waits", "test_visit_seconds",
+     "Until the service answered, for those that were served", "le"},
 });
+
+std::string_view type_of(const Metric& metric) {
+  if (metric.label == "le") return "histogram";
+  return metric.name.ends_with("_total") ? "counter" : "gauge";
+}
 
 std::string heading(const Metric& metric) {
   return fmt::format("# HELP lanternhouse_{0} {1}.\n# TYPE lanternhouse_{0} {2}\n", metric.name,
-                     metric.help, metric.name.ends_with("_total") ? "counter" : "gauge");
+                     metric.help, type_of(metric));
+}
+
+std::string line(const Metric& metric, std::string_view tail, const Json& value) {
+  if (value.is_number_float())
+    return fmt::format("lanternhouse_{}{} {}\n", metric.name, tail, value.dump());
+  const std::uint64_t number = value.is_array()     ? value.size()
+                               : value.is_boolean() ? std::uint64_t{value.get<bool>()}
+                                                    : value.get<std::uint64_t>();
+  return fmt::format("lanternhouse_{}{} {}\n", metric.name, tail, number * metric.scale);
+}
+
+std::string labelled_lines(const Metric& metric, std::string_view suffix, const Json& values) {
+  std::string lines;
+  for (const auto& item : values.items()) {
+    lines += line(metric, fmt::format("{}{{{}=\"{}\"}}", suffix, metric.label, item.key()),
+                  item.value());
+  }
+  return lines;
 }
 
 std::string sample(const Metric& metric, const Json& status, std::string_view labels) {
   const Json::json_pointer field(std::string("/") + metric.field);
   if (!status.contains(field)) return {};
-  const Json* value = &status[field];
-  const std::uint64_t number = value->is_array()     ? value->size()
-                               : value->is_boolean() ? std::uint64_t{value->get<bool>()}
-                                                     : value->get<std::uint64_t>();
-  return fmt::format("lanternhouse_{}{} {}\n", metric.name, labels, number);
+  const Json& value = status[field];
+  if (metric.label.empty()) return line(metric, labels, value);
+  if (type_of(metric) != "histogram") return labelled_lines(metric, "", value);
+  return labelled_lines(metric, "_bucket", value["bucket"]) + line(metric, "_sum", value["sum"]) +
+         line(metric, "_count", value["count"]);
 }
 
 std::string response(std::string_view status, std::string_view body, bool head_only) {

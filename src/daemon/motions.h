@@ -8,8 +8,6 @@ namespace lh {
 
 // "vote".
 void answer_votes(ControlServer& control, Authority& authority);
-// "network".
-void answer_network_status(ControlServer& control, const Authority& authority);
 
 // The motions that it has voted for, and that are not yet carried.
 Json waiting_motions(const Authority& authority);

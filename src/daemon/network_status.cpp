@@ -1,8 +1,11 @@
+#include "daemon/network_status.h"
+
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
 #include <utility>
 
+#include "authority/status.h"
 #include "crypto/key_file.h"
 #include "daemon/motions.h"
 #include "feed/enrolment.h"
@@ -21,19 +24,22 @@ Json addresses_json(const std::vector<Endpoint>& addresses) {
   return list;
 }
 
+Json card_json(const AuthorityCard& card) {
+  return {{"id", to_text(card.id)}, {"addresses", addresses_json(card.addresses)}};
+}
+
 Json authorities_json(const Authority& authority, const Json& status) {
   const Roster& roster = authority.roster();
   Json list = Json::array();
   for (const AuthorityCard& card : roster.authorities()) {
     const bool self = card.id == authority.id();
-    Json row{{"id", to_text(card.id)},
-             {"addresses", addresses_json(card.addresses)},
-             {"this", self},
-             {"waiting", Json::array()},
-             {"in_touch", self},
-             {"voting", self && status["voting"]},
-             {"height", self ? roster.height() : 0},
-             {"version", self ? LH_VERSION : ""}};
+    Json row = card_json(card);
+    row.update({{"this", self},
+                {"waiting", Json::array()},
+                {"in_touch", self},
+                {"voting", self && status["voting"]},
+                {"height", self ? roster.height() : 0},
+                {"version", self ? LH_VERSION : ""}});
     for (const Json& other : status["authorities"]) {
       if (other["id"] == row["id"]) row.update(other);
     }
@@ -123,30 +129,25 @@ Json restart_json(const Json& authorities) {
           {"why", fmt::format("{} others are voting, and the roster needs {}", others, needed)}};
 }
 
-Json network_json(const Authority& authority) {
-  const Roster& roster = authority.roster();
-  const Json status = authority.status();
-  Json answer{{"quorum", describe_quorum(roster.authorities().size())},
-              {"authorities", authorities_json(authority, status)},
+Json roster_json(const RosterView& view) {
+  const Roster& roster = *view.current();
+  Json answer{{"height", roster.height()},
+              {"epoch", epoch_of(roster.height())},
+              {"head", to_hex(view.chain().head().bytes)},
+              {"quorum", describe_quorum(roster.authorities().size())},
+              {"authorities", Json::array()},
               {"admits", name_of(roster.state().admission)},
-              {"waiting", waiting_motions(authority)},
-              {"held", held_motions(authority)},
               {"relays", Json::array()},
               {"capped", std::ranges::count_if(roster.relays(), is_capped)},
-              {"versions", Json::object()},
+              {"versions", versions_status(roster)},
               {"capabilities", shares_json(roster.state())},
               {"parameters", parameters_json(roster.state())},
+              {"rings", rings_status(roster)},
               {"barred", Json::array()},
               {"approved", Json::array()}};
-  for (const char* key : {"height", "epoch", "head", "usable", "trouble", "rings"})
-    answer[key] = status[key];
-  answer["restart"] = restart_json(answer["authorities"]);
-  for (const RelayInfo& relay : roster.relays()) {
-    answer["relays"].push_back(relay_json(relay));
-    answer["relays"].back()["contact"] = authority.contact_of(relay.id);
-    const std::string version = format_version(relay.version);
-    if (relay.up()) answer["versions"][version] = answer["versions"].value(version, 0) + 1;
-  }
+  for (const AuthorityCard& card : roster.authorities())
+    answer["authorities"].push_back(card_json(card));
+  for (const RelayInfo& relay : roster.relays()) answer["relays"].push_back(relay_json(relay));
   for (const Ruling& ruling : roster.state().rulings) {
     if (ruling.barred) answer["barred"].push_back(to_text(ruling.id));
     if (ruling.approved) answer["approved"].push_back(to_text(ruling.id));
@@ -154,7 +155,43 @@ Json network_json(const Authority& authority) {
   return answer;
 }
 
+Json trouble_with(const RosterView& view) {
+  if (const auto why = view.trouble()) return *why;
+  if (view->height() == 0) return "this node has no roster yet; 'lanternhouse status' says why";
+  return view.stale() ? Json("this node's roster is old, so the network may have changed") : Json();
+}
+
+Json network_json(const RosterView& view) {
+  Json answer = roster_json(view);
+  answer.update({{"usable", is_usable(view, nullptr, view.stale())},
+                 {"trouble", trouble_with(view)},
+                 {"arcs_without_quorum", arcs_without_quorum(view, nullptr)}});
+  return answer;
+}
+
+Json network_json(const Authority& authority) {
+  const Json status = authority.status();
+  Json answer = roster_json(authority.view());
+  answer.update(authority.totals());
+  answer.update({{"usable", status["usable"]},
+                 {"trouble", status["trouble"]},
+                 {"authorities", authorities_json(authority, status)},
+                 {"waiting", waiting_motions(authority)},
+                 {"held", held_motions(authority)}});
+  answer["restart"] = restart_json(answer["authorities"]);
+  for (std::size_t place = 0; const RelayInfo& relay : authority.roster().relays()) {
+    answer["relays"][place++]["contact"] = authority.contact_of(relay.id);
+  }
+  return answer;
+}
+
 }  // namespace
+
+void answer_network_status(ControlServer& control, const RosterView& view) {
+  control.handle("network", {}, [&view](const Json& /*request*/, const Reply& reply) {
+    reply.send(network_json(view));
+  });
+}
 
 void answer_network_status(ControlServer& control, const Authority& authority) {
   control.handle("network", {}, [&authority](const Json& /*request*/, const Reply& reply) {

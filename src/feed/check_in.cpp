@@ -77,18 +77,18 @@ CheckIn::CheckIn(Scheduler& scheduler, Links& links, RosterView& view, Follower&
       follower_(follower),
       options_(std::move(options)),
       subscription_(view.subscribe([this] { match_authorities(); })) {
-  set_handshake_key(options_.handshake_key);
+  enrol_again();
   match_authorities();
 }
 
 CheckIn::~CheckIn() = default;
 
-void CheckIn::set_handshake_key(const DhPublic& key) {
+void CheckIn::enrol_again() {
   const auto kilobytes = std::min<std::uint64_t>((options_.bandwidth + 999) / 1000, UINT32_MAX);
   enrolment_ = enrol(options_.key, view_.chain().network(),
                      {.id = options_.key.public_key(),
                       .addresses = options_.addresses,
-                      .handshake_key = key,
+                      .handshake_key = options_.handshake_key,
                       .incarnation = options_.incarnation,
                       .version = software_version(),
                       .bandwidth = static_cast<std::uint32_t>(kilobytes),
@@ -100,14 +100,24 @@ void CheckIn::set_handshake_key(const DhPublic& key) {
   }
 }
 
+void CheckIn::set_handshake_key(const DhPublic& key) {
+  options_.handshake_key = key;
+  enrol_again();
+}
+
+void CheckIn::set_bandwidth(std::uint64_t bandwidth) {
+  options_.bandwidth = bandwidth;
+  enrol_again();
+}
+
 void CheckIn::set_incarnation(const Incarnation& incarnation) {
   options_.incarnation = incarnation;
-  set_handshake_key(DhPublic(enrolment_.description.handshake_key));
+  enrol_again();
 }
 
 void CheckIn::move(const Endpoint& from, const Endpoint& to) {
   std::ranges::replace(options_.addresses, from, to);
-  set_handshake_key(DhPublic(enrolment_.description.handshake_key));
+  enrol_again();
 }
 
 void CheckIn::match_authorities() {
@@ -155,6 +165,7 @@ void CheckIn::beat(Contact& contact) {
                   options_.seat_health ? options_.seat_health() : SeatHealth{},
                   view_.chain().head()};
   beat.seats.sure.resize(std::min(beat.seats.sure.size(), kMostSureArcs));
+  if (const auto load = options_.load ? options_.load() : std::nullopt) beat.extensions.set(*load);
   contact.talk->send(wire::encode<wire::CheckInMessage>(beat));
 }
 

@@ -3,6 +3,7 @@
 #include "base/json.h"
 #include "feed/follower.h"
 #include "wire/feed.h"
+#include "wire/load_report.h"
 
 namespace lh {
 
@@ -25,6 +26,7 @@ class CheckIn {
     // From the operator, for authorities that have moved. The roster then comes over that link.
     std::vector<AuthorityCard> cards;
     std::function<SeatHealth()> seat_health;
+    std::function<std::optional<wire::LoadReport>()> load;
   };
 
   // `links` must have the same key as its identity.
@@ -35,6 +37,7 @@ class CheckIn {
   // Go on accepting the old key for a few minutes: clients learn of the new one lazily.
   void set_handshake_key(const DhPublic& key);
   void set_incarnation(const Incarnation& incarnation);
+  void set_bandwidth(std::uint64_t bandwidth);
   void move(const Endpoint& from, const Endpoint& to);
 
   // Whether the roster has this relay up, with its present incarnation and handshake key.
@@ -47,6 +50,7 @@ class CheckIn {
  private:
   struct Contact;
 
+  void enrol_again();
   void match_authorities();
   Peer peer_for(const Contact& contact) const;
   void connect(Contact& contact);

@@ -55,6 +55,8 @@ class Links {
   Endpoint listen(const Endpoint& endpoint);
   // While it is true there is no link, and no dial. It also stops listening, until `listen`.
   void set_dormant(bool dormant);
+  // In place of Options::bandwidth.
+  void set_bandwidth(std::uint64_t bandwidth) { allowance_ = allowance_for(bandwidth); }
   // Puts the links to relays under one window: see Flight.
   void share_window(std::function<bool(const NodeId&)> is_relay) {
     is_relay_ = std::move(is_relay);

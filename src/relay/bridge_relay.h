@@ -27,7 +27,9 @@ class BridgeRelay {
 
   const NodeId& id() const { return id_; }
   const Endpoint& endpoint() const { return endpoint_; }
+  const RosterView& roster() const { return roster_; }
   Json status() const;
+  void set_bandwidth(std::uint64_t bandwidth) { links_.set_bandwidth(bandwidth); }
 
  private:
   std::optional<Listing> listing_of(const NodeId& id) const;

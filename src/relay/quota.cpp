@@ -30,7 +30,11 @@ std::uint64_t rate_within(std::uint64_t quota) { return quota / ((kMonth + 24h) 
 
 Quota::Quota(Scheduler& scheduler, const Links::Traffic& traffic, std::uint64_t most,
              const Path& file)
-    : scheduler_(scheduler), traffic_(traffic), most_(most), file_(scheduler, file) {
+    : scheduler_(scheduler),
+      traffic_(traffic),
+      most_(most),
+      file_(scheduler, file),
+      counted_(on_the_wire(traffic)) {
   if (const auto content = read_file(file)) {
     std::istringstream lines{std::string(text_of(*content))};
     lines.ignore(kHeading.size());
@@ -48,6 +52,11 @@ Quota::Quota(Scheduler& scheduler, const Links::Traffic& traffic, std::uint64_t 
 Quota::~Quota() {
   count();
   if (counted_ != saved_) save();
+}
+
+void Quota::set_most(std::uint64_t most) {
+  most_ = most;
+  review();
 }
 
 std::uint64_t Quota::used() const {

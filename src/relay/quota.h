@@ -17,6 +17,7 @@ class Quota {
   Quota(Scheduler& scheduler, const Links::Traffic& traffic, std::uint64_t most, const Path& file);
   ~Quota();
 
+  void set_most(std::uint64_t most);
   std::uint64_t used() const;
   // Once true, it stays so until there is room for a day at the steady rate.
   bool spent() const { return spent_; }
@@ -30,7 +31,7 @@ class Quota {
 
   Scheduler& scheduler_;
   const Links::Traffic& traffic_;
-  const std::uint64_t most_;
+  std::uint64_t most_;
   SavedFile file_;
   // Bytes, by days since 1970.
   std::map<std::int64_t, std::uint64_t> days_;
@@ -38,8 +39,9 @@ class Quota {
   // wipe the count nor keep it from ageing.
   Duration start_date_ = scheduler_.wall().time_since_epoch();
   const Time started_ = scheduler_.now();
-  std::uint64_t counted_ = 0;
-  std::uint64_t saved_ = 0;
+  // What went before this was made is not counted, since its days are unknown.
+  std::uint64_t counted_;
+  std::uint64_t saved_ = counted_;
   bool spent_ = false;
   Timer timer_{scheduler_};
 };

@@ -26,7 +26,10 @@ NodeKey relay_key(const Path& state) {
 }
 
 Relay::Relay(Loop& loop, const Options& options)
-    : key_(relay_key(options.state)),
+    : loop_(loop),
+      state_(options.state),
+      ports_(options.listen),
+      key_(relay_key(options.state)),
       id_(key_.public_key()),
       incarnation_(random_.draw<Incarnation>()),
       links_(loop, {.identity = key_, .bandwidth = options.bandwidth, .memory = options.memory}),
@@ -52,16 +55,19 @@ Relay::Relay(Loop& loop, const Options& options)
                     .identity = key_,
                     .draw_middle = [this] { return draw(Purpose::kMiddle); },
                     .draw_guard = [this] { return draw(Purpose::kGuard); }}),
-      check_in_(loop, links_, roster_, follower_,
-                {.key = key_,
-                 .addresses = common_version_first(options),
-                 .handshake_key = keys_.current(),
-                 .incarnation = incarnation_,
-                 .bandwidth = options.bandwidth,
-                 .family = options.family,
-                 .contact = options.contact,
-                 .cards = options.cards,
-                 .seat_health = [this] { return directory_.health(); }}),
+      check_in_(
+          loop, links_, roster_, follower_,
+          {.key = key_,
+           .addresses = common_version_first(options),
+           .handshake_key = keys_.current(),
+           .incarnation = incarnation_,
+           .bandwidth = options.bandwidth,
+           .family = options.family,
+           .contact = options.contact,
+           .cards = options.cards,
+           .seat_health = [this] { return directory_.health(); },
+           .load =
+               [this] { return load_.report(own_class(), loop_.now(), links_.traffic().sent); }}),
       seen_(roster_.current()),
       subscription_(roster_.subscribe([this] { probe_down_or_restarted(); })) {
   follower_.on_leap = [this](const Chain& left) { leap_check_.begin(left); };
@@ -74,22 +80,39 @@ Relay::Relay(Loop& loop, const Options& options)
   links_.on_broken = [this](const NodeId& id) { reconnect(id, kReconnections); };
   roster_.on_stepped_back = [this] { reincarnate(); };
   keys_.on_replaced = [this] { check_in_.set_handshake_key(keys_.current()); };
-  if (options.quota > 0) {
-    quota_.emplace(loop, links_.traffic(), options.quota, options.state / "traffic");
-    quota_->on_count = [this, ports = options.listen] { open_within_quota(ports); };
+  set_quota(options.quota);
+}
+
+void Relay::set_limits(std::uint64_t bandwidth, std::uint64_t quota) {
+  set_quota(quota);
+  links_.set_bandwidth(bandwidth);
+  check_in_.set_bandwidth(bandwidth);
+}
+
+void Relay::set_quota(std::uint64_t quota) {
+  if (quota == 0) {
+    quota_.reset();
+  } else if (quota_) {
+    quota_->set_most(quota);
+  } else {
+    quota_.emplace(loop_, links_.traffic(), quota, state_ / "traffic");
+    quota_->on_count = [this] { open_within_quota(); };
   }
-  open_within_quota(options.listen);
+  open_within_quota();
+}
+
+RelayClass Relay::own_class() const {
+  const RelayInfo* own = roster_->find(id_);
+  return own != nullptr ? own->relay_class : RelayClass::kNone;
 }
 
 // Only its senders can stop what a relay receives, so it leaves the network. One that may be pinned
 // stays: or a stranger could spend a guard's quota, move its users, and watch which service blinks.
-void Relay::open_within_quota(const std::vector<Endpoint>& ports) {
-  const RelayInfo* own = roster_->find(id_);
-  const bool leaves =
-      quota_ && quota_->spent() && own != nullptr && own->relay_class == RelayClass::kVisible;
+void Relay::open_within_quota() {
+  const bool leaves = quota_ && quota_->spent() && own_class() == RelayClass::kVisible;
   links_.set_dormant(leaves);
   if (std::exchange(listening_, !leaves) || leaves) return;
-  for (const Endpoint& port : ports) links_.listen(port);
+  for (const Endpoint& port : ports_) links_.listen(port);
 }
 
 std::optional<Listing> Relay::listing_of(const NodeId& id) const {

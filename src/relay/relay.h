@@ -7,6 +7,7 @@
 #include "feed/leap_check.h"
 #include "feed/server.h"
 #include "relay/intro_point.h"
+#include "relay/load_meter.h"
 #include "relay/quota.h"
 #include "relay/switchboard.h"
 #include "runtime/loop.h"
@@ -40,12 +41,15 @@ class Relay {
     std::uint64_t storage = DirectoryServer::kDefaultStorage;
     // See RosterView.
     std::shared_ptr<Chain> chain;
-    // See DirectoryServer.
   };
 
   Relay(Loop& loop, const Options& options);
 
+  const NodeId& id() const { return id_; }
+  const RosterView& roster() const { return roster_; }
   Json status() const;
+  // As in Options. If it throws Error for a damaged count, nothing has changed.
+  void set_limits(std::uint64_t bandwidth, std::uint64_t quota);
   // Advertises another address in place of one.
   void move(const Endpoint& from, const Endpoint& to) { check_in_.move(from, to); }
 
@@ -55,8 +59,13 @@ class Relay {
   void reincarnate();
   void probe_down_or_restarted();
   void reconnect(const NodeId& id, int tries);
-  void open_within_quota(const std::vector<Endpoint>& ports);
+  RelayClass own_class() const;
+  void set_quota(std::uint64_t quota);
+  void open_within_quota();
 
+  Loop& loop_;
+  const Path state_;
+  const std::vector<Endpoint> ports_;
   const NodeKey key_;
   const NodeId id_;
   Random random_;
@@ -72,6 +81,7 @@ class Relay {
   IntroPoint intro_point_;
   HandshakeKeys keys_;
   Switchboard switchboard_;
+  LoadMeter load_{loop_.now()};
   CheckIn check_in_;
   RosterPtr seen_;
   RosterView::Subscription subscription_;

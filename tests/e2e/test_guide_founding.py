@@ -173,6 +173,11 @@ def test_rulings_on_relays(lab):
     first, second, *_ = world.founders
     odd = world.relay()
     odd.wait_until_well()
+    waiting = "used as: a middle only, awaiting approval"
+    eventually(lambda: waiting in odd.follow("Checking it"), waiting)
+    assert odd.id in odd.follow("Checking it", 1)
+    odd.follow("Changing its limits")
+    eventually(lambda: first.relay(odd.id).get("declared") == 5000, "its new bandwidth")
 
     # Two votes of four carry nothing, even over a later entry.
     for founder in (first, second):

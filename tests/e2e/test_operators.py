@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import time
 from urllib.request import urlopen
 
 from harness import echo, eventually, run
@@ -14,8 +15,8 @@ def metrics(port):
     return {sample.name: sample.value for family in families for sample in family.samples}
 
 
-def network_status(authority):
-    return json.loads(run("network", "status", "--json", "--state", authority.state).stdout)
+def network_status(node):
+    return json.loads(run("network", "status", "--json", "--state", node.state).stdout)
 
 
 def logs(daemon, words):
@@ -53,6 +54,47 @@ def test_a_relay_at_home(lab):
     logs(relay, "no longer so: the authorities have barred")
     for wrong in ("--quota=1GB", "--contact=\x1b[2J", "--metrics=0.0.0.0:9"):
         run("relay", "--network", network.file, "--listen=127.0.0.1:9", wrong, status=2)
+
+
+def test_a_relay_that_has_used_its_quota_comes_back_when_it_reloads_a_larger_one(lab):
+    network = lab.network(relays=12, authorities=1)
+    listed = network_status(network.authorities()[0])["relays"]
+    node = network.node(next(each["id"] for each in listed if each["class"] == "visible"))
+    network.stop(node)
+    (node.state / "traffic").write_text(f"traffic 1\n{int(time.time()) // 86400} {10**11}\n")
+    config = lab.folder("etc") / "relay.toml"
+    config.write_text('quota = "100GB"')
+    flags = ["--network", network.file, "--listen", node.listen, "--config", config]
+    relay = lab.daemon("relay", *flags, state=node.state)
+    eventually(lambda: "--quota" in relay.status().get("trouble", ""), "it to leave")
+
+    def reload(text, status=0):
+        config.write_text(text)
+        return run("reload", "--state", relay.state, status=status).stderr
+
+    assert "at least 60GB" in reload('quota = "1GB"', status=1)
+    assert "'contact' has changed" in reload('quota = "9000GB"\ncontact = "me"', status=1)
+    assert "--quota" in relay.status()["trouble"]
+
+    reload('quota = "9000GB"\nbandwidth = "700kB/s"')
+    eventually(lambda: relay.status()["weight"] == 700, "its new weight")
+    eventually(lambda: relay.status()["used_as"].startswith("a directory"), "it to be back")
+    assert relay.status()["quota_used_bytes"] >= 10**11
+    reload("")
+    eventually(lambda: relay.status()["declared"] == 0, "it to declare no limit")
+    assert "quota_used_bytes" not in relay.status()
+
+
+def test_any_node_shows_the_network(lab, network, client):
+    host = lab.host(network, {80: lab.site({})})
+    assert host.address
+    relays = {node.id for node in network.relays()}
+    for node in (client, host, network.relays()[0]):
+        eventually(lambda: network_status(node)["usable"], "its roster")
+        assert {each["id"] for each in network_status(node)["relays"]} >= relays
+        text = run("network", "status", "--relays", "--state", node.state).stdout
+        assert "needs 3 of 4" in text and network.authorities()[0].id in text
+        assert "Restarting" not in text and "SILENT" not in text
 
 
 def test_founders_see_each_others_votes_and_who_was_voted_out(lab):

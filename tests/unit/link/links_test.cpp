@@ -279,6 +279,20 @@ TEST_F(LinksTest, BandwidthIsALimitAndQuietChannelsPassBulkOnes) {
   EXPECT_GE(in_seconds(loop_.now() - start), 600.0 * kCellSize / kRate - 0.1);
 }
 
+TEST_F(LinksTest, ANewBandwidthHoldsForLinksThatAreOpen) {
+  constexpr std::size_t kRate = 200'000;
+  Echo echo(loop_);
+  Caller bulk(client_, echo.peer);
+  bulk.send(noise_of(1000));
+  ASSERT_TRUE(run_until(loop_, [&] { return !bulk.received.empty(); }));
+
+  echo.links.set_bandwidth(kRate);
+  const Time start = loop_.now();
+  for (int i = 0; i < 100; ++i) bulk.send(noise_of(1000));
+  ASSERT_TRUE(run_until(loop_, [&] { return bulk.received.size() == 101; }));
+  EXPECT_GE(in_seconds(loop_.now() - start), 100.0 * kCellSize / kRate - 0.1);
+}
+
 TEST_F(LinksTest, AnswersToGreetingsAreCountedAndACrowdOfThemShutsNobodyOut) {
   constexpr std::size_t kRate = 10'000;
   constexpr std::size_t kDials = 40;

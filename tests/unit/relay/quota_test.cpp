@@ -64,6 +64,21 @@ TEST_F(QuotaTest, ConnectionsCountThoughTheyCarryNothing) {
   EXPECT_TRUE(quota_->spent());
 }
 
+TEST_F(QuotaTest, ANewLimitHoldsAtOnceAndKeepsTheCount) {
+  restart();
+  traffic_.received = kMost / 2;
+  quota_->set_most(kMost / 2);
+  EXPECT_TRUE(quota_->spent());
+  quota_->set_most(kMost);
+  EXPECT_FALSE(quota_->spent());
+  EXPECT_EQ(quota_->used(), kMost * 6 / 10);
+}
+
+TEST_F(QuotaTest, OneThatIsSetAfterMonthsDoesNotChargeThemToToday) {
+  traffic_.sent = 5 * kMost;
+  EXPECT_EQ(quota_.emplace(scheduler_, traffic_, kMost, folder_ / "traffic").used(), 0);
+}
+
 TEST_F(QuotaTest, AClockThatJumpsAheadWipesNothing) {
   restart();
   traffic_.received = kMost;

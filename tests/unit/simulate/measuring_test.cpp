@@ -7,7 +7,7 @@
 namespace lh::sim {
 namespace {
 
-constexpr std::string_view kScenario = R"(
+constexpr std::string_view kIdle = R"(
 duration_s = 1
 warm_up_s = 45
 measuring_s = 550
@@ -20,12 +20,35 @@ machines = [
 ]
 )";
 
-TEST(Measuring, WithinTenMinutesEachRelayWeighsWhatItCarries) {
-  Cast cast(Scenario::parse(kScenario, "measuring"), 1);
+// Measuring begins after three minutes. With no pause it would have done about six relays by the end.
+constexpr std::string_view kInUse = R"(
+duration_s = 1
+warm_up_s = 270
+measuring_s = 1
+lead_in_s = 170
+machines = [
+  { name = "authorities", count = 4, authorities = 4 },
+  { name = "relays", count = 32, relays = 32, relay_mbit = 20 },
+  { name = "users", hosts = 2, services = 8, clients = 40 },
+]
+traffic = [{ kind = "visits", rate = 50, sizes = [4000] }]
+)";
+
+Json weights_after(std::string_view scenario) {
+  Cast cast(Scenario::parse(scenario, "measuring"), 1);
   const Director director(cast, false);
   cast.fabric.run_until(cast.zero);
   for (const Member& member : cast.members) member.node.on_log = [](auto...) {};
-  const Json weights = report(cast)["weights"];
+  return report(cast)["weights"];
+}
+
+TEST(Measuring, InANetworkThatIsInUseItPausesAfterEachRelay) {
+  const Json weights = weights_after(kInUse);
+  EXPECT_LE(weights["relays"]["measured"], 2) << weights;
+}
+
+TEST(Measuring, WithinTenMinutesEachRelayWeighsWhatItCarries) {
+  const Json weights = weights_after(kIdle);
   EXPECT_EQ(weights["honest"]["measured"], 10) << weights;
   EXPECT_EQ(weights["honest"]["median"], 375) << weights;
   EXPECT_NEAR(weights["silent"]["median"].get<int>(), 250, 90) << weights;

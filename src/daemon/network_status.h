@@ -1,0 +1,16 @@
+#pragma once
+
+#include "control/control.h"
+
+// The request "network".
+namespace lh {
+
+class Authority;
+class RosterView;
+
+// From the roster that the node has. It asks nobody, so nobody can see that it was asked.
+void answer_network_status(ControlServer& control, const RosterView& view);
+// With what only an authority knows, too.
+void answer_network_status(ControlServer& control, const Authority& authority);
+
+}  // namespace lh
