@@ -97,6 +97,7 @@ and what went wrong. Today's figures are under `docs/`.
 | [replace](replace.md) | Two processes on one state folder, and systemd |
 | [health-checks](health-checks.md) | A health check that visitors cannot fail |
 | [machine-faults](machine-faults.md) | Slow disks, stuck logs, truncated stores, a relay's memory and packets that vanish |
+| [watching-a-network](watching-a-network.md) | Load that shows no guard, test visits, and alerts |
 | [running-a-host](running-a-host.md) | Metrics, allowed clients and offline keys |
 
 ## Commands

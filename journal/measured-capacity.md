@@ -41,6 +41,37 @@ Spreading downloads over threads, or having authorities measure together and add
 **Traffic, calculated.** The last round above downloaded 9.1 GB. For 3,000 such relays every two days, over seven links with a fifth for headers, that is 6.6 MB/s.
 `unequal` sends 229 kB for a visit, so 10,000 a second are 2.3 GB/s, and measuring is 0.3% of it. The authorities' budget bounds it at 1.1%.
 
+## The budget that bounded nothing
+
+That 1.1% was an average over days. The token bucket held a day's worth, 259 GB, and began full, so a new network was measured with no pause. [The tenth](scale.md#is-a-live-service-still-called-offline) showed it.
+In its log the four authorities together send 1.3 MB/s until their third minute ends, and 37 to 90 MB/s in each 10 s of the next two minutes. Over the run they averaged 41 MB/s. Six relays pass each byte on, so that was 46% of what the workers sent.
+
+A round costs about 45 MB for each relay. At 2% of the target's traffic that takes seven hours, whatever the schedule. So the choice is only who waits. Only the last row was built.
+
+| Option | Verdict |
+|---|---|
+| Start the bucket empty | It fills whenever nothing is due, so the burst only comes later |
+| A small bucket for all | A new network of 200 relays keeps wrong weights for half a day, though nobody is there to disturb |
+| Stop each test at twice the present weight | Saves little: the mean test is 11 MB already |
+| Spend 2% of the load that relays report | The tests are part of that load, and liars would raise it |
+| No pause while the network is idle, and no savings while it is in use | Needs one bit from relays |
+
+The bit must not be set by the tests themselves. They pause in each turn, and users do not, so a relay says whether it was ever idle between two beats of the last minute.
+
+Simulated, on one seed: 60 relays of 30 Mbit/s, 60 visits a second, and the first four minutes of measuring.
+
+| Measuring | All bytes, GB | Of which measuring | p95; p99, s | Relays measured |
+|---|---|---|---|---|
+| Off | 2.68 | | 0.85; 1.07 | 0 |
+| Before | 5.77 | 54% | 1.06; 1.27 | 10 |
+| Paced | 3.30 | 19% | 1.05; 1.07 | 2 |
+
+That 19% is the pace's floor, 2.6 MB/s on all links, in a network with a 200th of the target's traffic. By calculation the tenth would now give about 2%, and the target 1.1%. Neither was run again.
+
+On real processes, 36 relays and four authorities on loopback served 32 visits a second, and none of 10,541 failed. One founder was measured, and then nothing until a relay was added. That had 63 MB/s 60 s later.
+
+Two things changed after the first trials. The newcomers' savings shrank with the network, so that a second newcomer would have waited minutes. And twelve real relays in use would have taken hours, where no pause takes five minutes, so a network under 32 is not paced.
+
 ## Wrong guesses
 
 - **Preferring the heaviest relays for the rest of a path.** Among twelve, one of 1 Mbit/s that declared 100 was on every path, and all measured 90 kB/s in place of 260. Now an unmeasured relay is preferred once in each measurement.

@@ -224,7 +224,7 @@ We ran it once, at 3a06dbfe, with BBR. The hypervisor saw 90% of the median mach
 
 - The tail did not settle. It was 1.8 to 4.8 s from 30 s after the cut until the doubled minute, and rose again in the last minute, with no fault.
 - Our first suspect is the measuring of relays, which was on, with all 1,000 unmeasured. Each authority sent 10 MB/s, and each worker 9.
-  If a test's bytes cross six relays, they were over 40% of the workers'. We made no run without it.
+  If a test's bytes cross six relays, they were over 40% of the workers'. We made no run without it. The log [bears that share out](measured-capacity.md#the-budget-that-bounded-nothing).
 - The checker again judged none of the flood's replies, though all 36,956 were served. The rig itself was up to 1.4 s late.
 
 ## The two runs in full

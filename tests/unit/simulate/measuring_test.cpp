@@ -20,7 +20,7 @@ machines = [
 ]
 )";
 
-// Measuring begins after three minutes. With no pause it would have done about six relays by the end.
+// Measuring begins after three minutes. With no pause it would do about six relays.
 constexpr std::string_view kInUse = R"(
 duration_s = 1
 warm_up_s = 270
