@@ -98,7 +98,8 @@ def test_a_newcomer_with_only_its_key_is_voted_in(lab, founders):
     folder, command = newcomer(lab, network)
     (folder / "state/votes").unlink()
     new = lab.daemon(*command, folder=folder)
-    vote(network.authorities(), "add", folder / "card")
+    # Three of four carry it, and a vote that comes after that is refused.
+    vote(network.authorities()[:3], "add", folder / "card")
     eventually(lambda: new.status().get("healthy"), "the newcomer to vote")
     assert len(seen_by(new)["authorities"]) == founders + 1
 
