@@ -15,6 +15,11 @@ leaves before anything can be timed, so a call that has waited 29 s on a live se
 and a thinner line would defeat it again. A new session for a call that waits would let a service force
 circuits.
 
+**It came back, 3 times in 218.** With BBR on links, the thin line delivers nothing for seconds at a time: 0.9, 1.7 and over 8 s
+in the run that we traced. The session then tries to resume, the points find the host slow, and a call that is 20 s old took that
+visit's `timeout`, though the host had spoken 7 s before. Now a call waits while its session's circuit stands, has lately stalled and gone on,
+and was heard within 20 s. After that, 1 run in 300 failed, at 29 s. There the host had left its guard and lost its points.
+
 **Cost.** A session's first transfer can still hold up its other streams for one window. After a pause of over
 2 s in a large transfer, the window takes a round trip or two to grow again.
 

@@ -35,7 +35,8 @@ void Calls::review(Call& call) {
 
 // On a session that is alive, the request or its answer is behind a transfer.
 void Calls::give_up(Call& call) {
-  const bool behind = !call.unserved() && call.contact_->takes_calls();
+  const bool behind =
+      !call.unserved() && (call.contact_->takes_calls() || call.contact_->answers_late());
   call.fail(behind ? busy_failure(visits_.origin().random())
                    : Failure{Fault::kTimeout, visits_.trouble()});
 }

@@ -173,7 +173,7 @@ void Contact::resume_failed(const Failure& failure) {
   if (failure.fault == Fault::kRefused || failure.fault == Fault::kKeyRejected)
     return tunnel_->abort();
   retry_.start(kResumePause, [this] { resume(); });
-  fail_calls(failure, asked);
+  if (failure.fault != Fault::kTimeout || !answers_late()) fail_calls(failure, asked);
 }
 
 void Contact::stop_resuming() {

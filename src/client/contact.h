@@ -31,8 +31,10 @@ class Contact {
   bool reused() const { return calls_taken_ > 1; }
   bool visiting() const { return visit_ != nullptr; }
   std::optional<Failure> failure_of(const Call& call) {
-    return visit_ ? visit_->failure_of_call(call.made_) : std::nullopt;
+    return visit_ && !answers_late() ? visit_->failure_of_call(call.made_) : std::nullopt;
   }
+  // Its points' silence then shows nothing, for they reach the host by the same line.
+  bool answers_late() const { return tunnel_ && tunnel_->answers_late(); }
   std::size_t streams() const { return tunnel_ ? tunnel_->streams() : 0; }
 
   void add(Call& call);

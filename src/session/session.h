@@ -52,6 +52,9 @@ class Session final : private Line::Owner, private Stream::Owner {
   }
   void count_as_moved() { line_.count_as_moved(); }
   bool accepts_streams() const;
+  bool answers_late() const {
+    return line_.connected() && watchdog_.answers_late(scheduler_.now());
+  }
   const wire::frame::WayBack& way_back() const { return way_back_; }
 
   // For a host.

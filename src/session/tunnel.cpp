@@ -83,6 +83,8 @@ void ClientTunnel::add_circuit(std::unique_ptr<Circuit> circuit, Established est
 
 bool ClientTunnel::accepts_streams() const { return session_->accepts_streams(); }
 
+bool ClientTunnel::answers_late() const { return session_->answers_late(); }
+
 const wire::frame::WayBack& ClientTunnel::way_back() const { return session_->way_back(); }
 
 wire::StreamId ClientTunnel::open(std::uint16_t port, ByteSpan already_read, OpenDone done) {

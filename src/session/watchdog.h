@@ -44,6 +44,8 @@ class Watchdog {
   void asked_to_resume(Time now) { first_word_by_ = std::max(first_word_by_, now + kResumeWithin); }
   // The search for a circuit has had setbacks, so a new visit would do better than to join it.
   bool long_lost(Time now) const;
+  // The far side has lately answered after it seemed lost, so this silence may end in the same way.
+  bool answers_late(Time now) const;
 
   // For a session that has ended. Whether the client was still looking for a circuit.
   bool stop_asking() { return std::exchange(asking_, false); }

@@ -90,6 +90,24 @@ TEST(Resume, OldCircuitServesUntilANewOneWins) {
   EXPECT_EQ(world.recoveries, 1);
 }
 
+TEST(Resume, AHostAnswersLateOnlyForAWhileAfterAStallThatPassed) {
+  World world;
+  world.reachable = false;
+  Talk& talk = world.open();
+  const auto late_after = [&](Duration stall) {
+    world.clock.advance(1s);
+    world.circuit->freeze();
+    talk.visitor.write(10);
+    world.clock.advance(stall);
+    const bool late = world.client->answers_late();
+    world.circuit->thaw();
+    return late;
+  };
+  EXPECT_FALSE(late_after(2s));
+  EXPECT_TRUE(late_after(15s));
+  EXPECT_FALSE(late_after(21s));
+}
+
 TEST(Resume, AnOutageThatASessionSatOutDoesNotSlowItsNextRepair) {
   World world;
   world.reachable = false;
