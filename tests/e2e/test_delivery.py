@@ -14,7 +14,6 @@ import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from pathlib import Path
 
 import pytest
 from harness import BINARY, PATIENCE, SocksError, drops, echo, eventually, read_all, read_exactly
@@ -66,9 +65,10 @@ SOCKS_REPLIES = 12
 
 def sender_is_open(reader):
     """Whether a process holds the other end. If none does, the kernel soon drops what it owes."""
-    ends = [f":{end[1]:04X}" for end in (reader.getpeername(), reader.getsockname())]
-    rows = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:]]
-    return any([row[1][-5:], row[2][-5:]] == ends and row[9] != "0" for row in rows)
+    # The kernel filters, because a whole listing can miss a row while other sockets come and go.
+    ends = ["sport", f"= :{reader.getpeername()[1]}", "dport", f"= :{reader.getsockname()[1]}"]
+    row = subprocess.check_output(["ss", "-Htne", *ends], text=True)
+    return " ino:" in row and " ino:0 " not in row
 
 
 def read_to_any_end(stream):
@@ -107,7 +107,7 @@ def test_a_paused_reader_keeps_its_sender(lab, network, client, way):
     stream.shutdown(socket.SHUT_WR)
     stream.recv(1, socket.MSG_PEEK)
     time.sleep(A_WHILE)
-    assert eventually(lambda: sender_is_open(stream), seconds=5)
+    assert sender_is_open(stream)
     assert read_all(stream) == TAIL
 
 
