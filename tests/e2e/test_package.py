@@ -15,10 +15,14 @@ from harness import BINARY, PATIENCE, ask, eventually, run
 from harness.enclosed import inside, needs_root
 from harness.guides import Guide
 
-pytestmark = pytest.mark.skipif(
-    not (BINARY.parent / "CPackConfig.cmake").exists() or b"__asan_init" in BINARY.read_bytes(),
-    reason="only an ordinary build folder is packaged",
-)
+pytestmark = [
+    pytest.mark.skipif(
+        not (BINARY.parent / "CPackConfig.cmake").exists() or b"__asan_init" in BINARY.read_bytes(),
+        reason="only an ordinary build folder is packaged",
+    ),
+    # Each worker would otherwise make a package of its own.
+    pytest.mark.xdist_group("package"),
+]
 ROLES = ["relay", "authority", "host", "client", "bridge"]
 
 
