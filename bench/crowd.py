@@ -13,7 +13,6 @@ import json
 import math
 import os
 import subprocess
-import tempfile
 import time
 from collections import Counter
 from collections.abc import Sequence
@@ -23,6 +22,8 @@ from typing import Any
 from tests.e2e.harness import BINARY, Host, Lab, eventually
 from tests.e2e.harness.program import ROOT
 from tests.e2e.harness.replicas import service_of
+
+from .common import parser_for, scratch_lab
 
 CROWD = BINARY.parent / "tools/crowd"
 # Seconds for new clients to be ready, and then for their load to rise to its rate.
@@ -133,8 +134,7 @@ class Bench:
 
 
 def main() -> None:
-    raw = argparse.RawTextHelpFormatter
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=raw)
+    parser = parser_for(__doc__)
     parser.add_argument("rates", nargs="+", type=int, metavar="RATE")
     parser.add_argument("--hosts", type=int, default=1, help="that share the address")
     parser.add_argument("--cores", type=int, default=1, help="of each host, for it alone")
@@ -147,7 +147,7 @@ def main() -> None:
         parser.error("the hosts would leave no core for the network")
     # The authorities' test downloads would count as the cost of visits.
     os.environ["LANTERNHOUSE_MEASURE"] = "0"
-    with tempfile.TemporaryDirectory() as folder, Lab(Path(folder)) as lab:
+    with scratch_lab() as lab:
         bench = Bench(lab, options)
         for rate in options.rates:
             figures = bench.offer(rate)

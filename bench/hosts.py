@@ -21,27 +21,14 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
-from tests.e2e.harness import Client, Host, Lab, Network, eventually, run
-from tests.e2e.harness.delays import Delays
+from tests.e2e.harness import Client, Host, Lab, eventually
 from tests.e2e.harness.replicas import Crowd, Replicas, Visit, service_of, serving, visit
 from tests.e2e.harness.valves import Valve
 
-RELAYS, AUTHORITIES = 24, 1
+from .common import network_with_delay, parser_for
+
 BUSY = "SocksError('SOCKS reply F8')"
 Figures = dict[str, object]
-
-
-def network_with_delay(lab: Lab, round_trip: float) -> Network:
-    if not round_trip:
-        return lab.network(relays=RELAYS, authorities=AUTHORITIES)
-    count = RELAYS + AUTHORITIES
-    base, delays, network = lab.port(2 * count), Delays(lab), Network(lab.folder("network"))
-    for port in range(base, base + count):
-        delays.add(port + count, port, round_trip)
-    size = ["--relays", RELAYS, "--authorities", AUTHORITIES]
-    run("testnet", "up", network.folder, *size, "--base-port", base, "--advertise-offset", count)
-    lab.callback(network.close)
-    return network
 
 
 def summary(visits: Sequence[Visit]) -> Figures:
@@ -260,8 +247,7 @@ CASES: dict[str, Callable[[Bench], Figures]] = {
 
 
 def main() -> None:
-    raw = argparse.RawTextHelpFormatter
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=raw)
+    parser = parser_for(__doc__)
     parser.add_argument("cases", nargs="*", metavar="CASE", help=", ".join(CASES))
     parser.add_argument("--restarts", type=int, default=20, help="for stop and replace")
     parser.add_argument("--faults", type=int, default=3, help="for dies and hangs")

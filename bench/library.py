@@ -7,7 +7,6 @@ turn prints one line of JSON. The C interface is called through ctypes, as SOCKS
 sockets.
 """
 
-import argparse
 import asyncio
 import ctypes
 import itertools
@@ -16,7 +15,6 @@ import multiprocessing
 import os
 import socket
 import statistics
-import tempfile
 import time
 from collections.abc import Callable
 from multiprocessing.connection import Connection
@@ -27,7 +25,7 @@ from lanternhouse._c import DialOptions, NodeOptions, c, handle_from, text_from
 
 from tests.e2e.harness import Lab, Network
 
-from .hosts import network_with_delay
+from .common import network_with_delay, parser_for, scratch_lab
 
 BLOCK = bytes(256 << 10)
 FOREVER = -1
@@ -147,13 +145,11 @@ def seconds_for(fetch: Fetch, identity: str, blocks: int = 0) -> float:
 
 
 def main() -> None:
-    raw = argparse.RawTextHelpFormatter
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=raw)
-    parser.add_argument("--round-trip-ms", type=float, default=0, help="of a link")
+    parser = parser_for(__doc__, round_trip_ms=0)
     parser.add_argument("--mib", type=int, default=256, help="of the one stream")
     parser.add_argument("--visits", type=int, default=15, help="of each kind in a turn")
     options = parser.parse_args()
-    with tempfile.TemporaryDirectory() as folder, Lab(Path(folder)) as lab:
+    with scratch_lab() as lab:
         network = network_with_delay(lab, options.round_trip_ms / 1000)
         makers = (through_socks, through_c, through_asyncio)
         ways = {make.__name__: make(lab, network) for make in makers}

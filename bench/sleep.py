@@ -1,4 +1,4 @@
-"""What an idle client and host cost, and how soon they work again after sleeping.
+"""Whether a client and a host wake while asleep, and how soon they work again afterwards.
 
     python3 -m bench.sleep --minutes 60
 
@@ -8,13 +8,13 @@ It prints one line of JSON. docs/performance.md has the method.
 import argparse
 import json
 import re
-import tempfile
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 from tests.e2e.harness import Client, Daemon, Lab, SocksError, echo, read_exactly
 
-from .hosts import network_with_delay
+from .common import network_with_delay, parser_for, scratch_lab
 
 
 def wake_ups(daemon: Daemon) -> int:
@@ -22,9 +22,10 @@ def wake_ups(daemon: Daemon) -> int:
     return sum(map(int, re.findall(r"^voluntary_ctxt_switches:(.*)", "".join(texts), re.M)))
 
 
-def wake_ups_a_second(daemons: list[Daemon], seconds: float) -> list[float]:
-    before = [wake_ups(daemon) for daemon in daemons]
-    time.sleep(seconds)
+def wake_ups_a_second(daemons: list[Daemon], wait: Callable[[], None]) -> list[float]:
+    before, began = [wake_ups(daemon) for daemon in daemons], time.monotonic()
+    wait()
+    seconds = time.monotonic() - began
     return [round((wake_ups(it) - count) / seconds, 3) for it, count in zip(daemons, before)]
 
 
@@ -48,24 +49,22 @@ def measure(lab: Lab, options: argparse.Namespace) -> dict[str, list[float]]:
     visitor, *clients = [lab.client(network) for _ in range(options.sleepers + 1)]
     addresses = [host.address for host in hosts]
     time.sleep(options.settle)
-    figures = {"idle_wake_ups": wake_ups_a_second([clients[0], hosts[0]], 120)}
     for sleeper in (*hosts, *clients):
         sleeper.ask("sleep")
     time.sleep(1)
-    figures["asleep_wake_ups"] = wake_ups_a_second([clients[0], hosts[0]], 60 * options.minutes)
+    rates = wake_ups_a_second([clients[0], hosts[0]], lambda: time.sleep(60 * options.minutes))
+    figures = {"asleep_wake_ups": rates}
     figures["client_s"] = [from_wake_to_first_byte(it, it, site.address) for it in clients]
     figures["host_s"] = [from_wake_to_first_byte(h, visitor, a) for h, a in zip(hosts, addresses)]
     return figures
 
 
 def main() -> None:
-    raw = argparse.RawTextHelpFormatter
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=raw)
+    parser = parser_for(__doc__, round_trip_ms=50)
     parser.add_argument("--minutes", type=float, default=60, help="asleep")
-    parser.add_argument("--settle", type=float, default=60, help="seconds before the idle count")
+    parser.add_argument("--settle", type=float, default=60, help="seconds before they sleep")
     parser.add_argument("--sleepers", type=int, default=5, help="of each role")
-    parser.add_argument("--round-trip-ms", type=float, default=50, help="of a link")
-    with tempfile.TemporaryDirectory() as folder, Lab(Path(folder)) as lab:
+    with scratch_lab() as lab:
         print(json.dumps(measure(lab, parser.parse_args())))
 
 

@@ -5,14 +5,14 @@
 $LANTERNHOUSE names the program; the default is build/lanternhouse.
 """
 
-import argparse
 import json
 import shutil
-import tempfile
 import time
 from pathlib import Path
 
 from tests.e2e.harness import Host, Lab, echo, eventually
+
+from .common import parser_for, scratch_lab
 
 IDLE_SECONDS = 90
 # Time to set up every point and seat.
@@ -48,10 +48,10 @@ def measure(lab: Lab, count: int) -> dict[str, float]:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = parser_for(__doc__)
     parser.add_argument("--services", type=int, default=1000)
     count = parser.parse_args().services
-    with tempfile.TemporaryDirectory() as scratch, Lab(Path(scratch)) as lab:
+    with scratch_lab() as lab:
         figures = {name: round(value, 4) for name, value in measure(lab, count).items()}
     print(json.dumps({"services": count, **figures}))
 
