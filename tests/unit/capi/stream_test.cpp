@@ -1,0 +1,58 @@
+#include "capi/stream.h"
+
+#include <gtest/gtest.h>
+
+#include "support/manual_scheduler.h"
+
+namespace lh::capi {
+namespace {
+
+// The application has written three blocks and closed its handle. The test is the session.
+struct ClosedStream : testing::Test {
+  ClosedStream() {
+    hub->set_loop(&scheduler);
+    pipe = stream->open_pipe(scheduler, 0);
+    pipe->when_reset([this] { was_reset = true; });
+    for (int count = 0; count < 3; ++count) stream->write(block, Deadline(0));
+    stream->close();
+  }
+  ~ClosedStream() override { hub->set_loop(nullptr); }
+
+  ManualScheduler scheduler;
+  std::shared_ptr<Hub> hub = std::make_shared<Hub>();
+  std::shared_ptr<Stream> stream = std::make_shared<Stream>(hub);
+  std::unique_ptr<Pipe> pipe;
+  Bytes block = Bytes(1000);
+  bool was_reset = false;
+};
+
+TEST_F(ClosedStream, WaitsForASlowPeerForAsLongAsThatTakesBytes) {
+  for (int count = 0; count < 3; ++count) {
+    scheduler.advance(9min);
+    ASSERT_EQ(pipe->read(block).size, block.size());
+  }
+  EXPECT_EQ(pipe->read(block).status, Transfer::kEnded);
+  EXPECT_FALSE(was_reset);
+}
+
+TEST_F(ClosedStream, IsNotResetWhileItsPeerReadsWhatTheSessionHasTaken) {
+  scheduler.advance(1s);
+  for (int count = 0; count < 3; ++count) ASSERT_EQ(pipe->read(block).size, block.size());
+  ASSERT_EQ(pipe->read(block).status, Transfer::kEnded);
+  scheduler.advance(1h);
+  EXPECT_FALSE(was_reset);
+  EXPECT_EQ(pipe->delivery(), Delivery::kDone);
+}
+
+TEST_F(ClosedStream, IsResetIfItsPeerTakesNothingForTenMinutes) {
+  scheduler.advance(10min - 1s);
+  EXPECT_FALSE(was_reset);
+  EXPECT_EQ(hub->undelivered, 1U);
+  scheduler.advance(1s);
+  EXPECT_TRUE(was_reset);
+  EXPECT_EQ(pipe->read(block).status, Transfer::kFailed);
+  EXPECT_EQ(hub->undelivered, 0U);
+}
+
+}  // namespace
+}  // namespace lh::capi
