@@ -1,9 +1,27 @@
 #include "base/scheduler.h"
 
+#include <algorithm>
+
 namespace lh {
 
 std::optional<Time> Scheduler::next_deadline() const {
   return timers_.empty() ? std::nullopt : std::optional(timers_.front().order.first);
+}
+
+// NOLINTNEXTLINE(misc-no-recursion): as deep as the heap.
+Time Scheduler::wake_up_before(Time latest, std::size_t place) const {
+  if (place >= timers_.size() || timers_[place].order.first >= latest) return latest;
+  const Time deadline = timers_[place].order.first;
+  if (!is_idle() || !timers_[place].timer->deferrable_) return deadline;
+  latest = std::min(latest, deadline + kLongestDeferral);
+  return wake_up_before(wake_up_before(latest, 2 * place + 1), 2 * place + 2);
+}
+
+void Scheduler::fire_deferred() {
+  if (!is_idle()) return;
+  const Time time = now();
+  while (!timers_.empty() && timers_.front().timer->deferrable_ && fire_one(time)) {
+  }
 }
 
 bool Scheduler::fire_one(Time time) {
@@ -29,7 +47,7 @@ void Scheduler::remove(std::size_t place) {
 void Scheduler::settle(std::size_t place, Entry entry) {
   const auto fill_from = [&](std::size_t other) {
     timers_[place] = timers_[other];
-    timers_[place].timer->place_ = place;
+    timers_[place].timer->place_ = static_cast<std::uint32_t>(place);
     place = other;
   };
   while (place > 0 && entry.order < timers_[(place - 1) / 2].order) fill_from((place - 1) / 2);
@@ -39,7 +57,7 @@ void Scheduler::settle(std::size_t place, Entry entry) {
     fill_from(child);
   }
   timers_[place] = entry;
-  entry.timer->place_ = place;
+  entry.timer->place_ = static_cast<std::uint32_t>(place);
 }
 
 void Timer::start_at(Time deadline, Task task) {
@@ -51,6 +69,7 @@ void Timer::start_at(Time deadline, Task task) {
 void Timer::stop() {
   if (place_) scheduler_.remove(*place_);
   place_.reset();
+  deferrable_ = false;
   task_ = nullptr;
 }
 

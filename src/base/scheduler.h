@@ -32,8 +32,27 @@ class Scheduler {
     defer(std::move(done));
   }
 
+  // While one exists, a deferrable timer may be up to kLongestDeferral late.
+  class Idle {
+   public:
+    explicit Idle(Scheduler& scheduler) : scheduler_(scheduler) { ++scheduler_.idlers_; }
+    Idle(const Idle&) = delete;
+    Idle& operator=(const Idle&) = delete;
+    ~Idle() { --scheduler_.idlers_; }
+
+   private:
+    Scheduler& scheduler_;
+  };
+  // Longer than a guard rests between its answers with the roster, which wake the thread anyway.
+  static constexpr Duration kLongestDeferral = 50s;
+  bool is_idle() const { return idlers_ > 0; }
+
  protected:
   std::optional<Time> next_deadline() const;
+  // The same, but for what may be deferred. Time::max() if there is no timer.
+  Time next_wake_up() const { return wake_up_before(Time::max(), 0); }
+  // Call it first in each turn, so that no event finds a deferred timer's work undone.
+  void fire_deferred();
   // Fires the earliest timer if it is due by `time`.
   bool fire_one(Time time);
 
@@ -45,6 +64,7 @@ class Scheduler {
     Timer* timer;
   };
 
+  Time wake_up_before(Time latest, std::size_t place) const;
   void add(Timer& timer, Time deadline);
   void remove(std::size_t place);
   // Puts `entry` where it belongs, starting from the gap at `place`.
@@ -53,6 +73,7 @@ class Scheduler {
   // A binary heap. Most timers are stopped long before they are due, which costs a heap little.
   std::vector<Entry> timers_;
   std::uint64_t started_ = 0;
+  std::size_t idlers_ = 0;
 };
 
 // Runs a task once, unless it is restarted, stopped or destroyed first.
@@ -65,6 +86,12 @@ class Timer {
 
   void start(Duration delay, Task task) { start_at(scheduler_.now() + delay, std::move(task)); }
   void start_at(Time deadline, Task task);
+  // It does not wake an idle thread, but runs when something else does. That moment is a peer's to
+  // choose, so the task must do nothing that another peer can see.
+  void start_deferrable(Duration delay, Task task) {
+    start(delay, std::move(task));
+    deferrable_ = true;
+  }
   void stop();
   bool running() const { return place_.has_value(); }
   // Time::max() unless it is running.
@@ -73,7 +100,8 @@ class Timer {
  private:
   friend class Scheduler;
   Scheduler& scheduler_;
-  std::optional<std::size_t> place_;
+  std::optional<std::uint32_t> place_;
+  bool deferrable_ = false;
   Task task_;
 };
 

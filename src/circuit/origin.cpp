@@ -15,6 +15,7 @@
 #include "roster/classes.h"
 #include "roster/format1.h"
 #include "roster/rulings.h"
+#include "wire/codec.h"
 #include "wire/stored.h"
 
 namespace lh {
@@ -29,8 +30,7 @@ constexpr double kBusyRate = 0.2;
 // Behind a queue every step is overdue, and a ping for each would soon have load move the guard.
 constexpr Duration kQuietBehindQueue = 3s;
 constexpr Duration kTick = 5s;
-// A guard sends a host the roster's news, or the time, more often than this.
-constexpr Duration kRosterSilence = wire::kTimeOnlyWait + 5s;
+constexpr Duration kClientIdleAfter = 15min;
 // A tick that comes this late means that the machine slept.
 constexpr Duration kSleep = 30s;
 // Before a relay that is not its guard is asked for the roster. A host that did so as its outage
@@ -41,6 +41,11 @@ constexpr Duration kClientSeclusion = 3min;
 
 Duration seclusion_of(Origin::Kind kind) {
   return kind == Origin::Kind::kHost ? kHostSeclusion : kClientSeclusion;
+}
+
+// A guard sends a host the roster's news, or the time, more often than this.
+Duration roster_silence(const Roster& roster) {
+  return std::max(wire::kTimeOnlyWait, hosts_rest(roster)) + 5s;
 }
 
 Path seclusion_file(const Origin::Options& options) {
@@ -125,7 +130,12 @@ Origin::Origin(Loop& loop, Options options)
   guards_.on_returned = [this](const NodeId& guard) {
     for (SlowGuardWatch& watch : slow_guards_) watch.returned(guard);
   };
-  feeds_.on_answer = [this] { check_ready(); };
+  feeds_.on_answer = [this, host] {
+    for (const Colour colour : kColours) {
+      if (host) expect_guards(colour);
+    }
+    check_ready();
+  };
   subscription_ = roster_.subscribe([this] { review(); });
   review_soon();
   tick_.start(kTick, [this] { tick(); });
@@ -157,10 +167,12 @@ bool Origin::is_offline(Colour colour) const {
   return guards_.none_answers(colour) || defers_stems(colour);
 }
 
-// In a crowd's start, stems that nobody has asked for would take the room that hosts need.
 bool Origin::defers_stems(Colour colour) const {
-  return guards_.is_past_restart() && !of_colour(used_, colour) &&
-         !of_colour(stems_, colour).works();
+  if (of_colour(used_, colour)) return false;
+  // It has no service of that colour.
+  if (options_.kind == Kind::kHost) return !of_colour(vanguards_, colour).has_heartbeat();
+  // In a crowd's start, stems that nobody has asked for would take the room that hosts need.
+  return guards_.is_past_restart() && !of_colour(stems_, colour).works();
 }
 
 // A host must be ready for visitors who cannot tell it that they are waiting.
@@ -241,17 +253,21 @@ Pins::Needs Origin::needs() const {
 }
 
 void Origin::review() {
+  revise();
+  // So that no visit has to wait for a guard's next trunk.
+  for (const Colour colour : kColours) {
+    const RelayInfo* guard = guards_.current(colour);
+    if (guard != nullptr && ready_stems(colour) > 0) of_colour(trunks_, colour).through({guard});
+  }
+}
+
+void Origin::revise() {
   record_unfit_pins();
   settle();
   update_pins();
   feeds_.review();
   for (VanguardWatch& watch : vanguards_) watch.review();
   for (StemPool& pool : stems_) pool.review();
-  // So that no visit has to wait for a guard's next trunk.
-  for (const Colour colour : kColours) {
-    const RelayInfo* guard = guards_.current(colour);
-    if (guard != nullptr && ready_stems(colour) > 0) of_colour(trunks_, colour).through({guard});
-  }
   for (const CircuitContext& context : contexts_) {
     for (Circuit* circuit : context.followers) {
       if (guards_.stood_in_for(circuit->path()[0])) circuit->abandon();
@@ -290,9 +306,29 @@ void Origin::leave_banned_relays() {
 void Origin::settle() {
   settled_->follow(roster_.chain(), roster_.now());
   if (const auto next = settled_->next_change()) {
-    settle_.start(*next - roster_.now(), [this] { review(); });
+    const bool may_wait = is_idle() && !uses_changed_relay();
+    const Duration wait = *next - roster_.now();
+    const Task task = [this] { revise(); };
+    may_wait ? settle_.start_deferrable(wait, task) : settle_.start(wait, task);
   }
   if (std::exchange(told_, settled_->current()).lock() != settled_->current()) on_settled_changed();
+}
+
+// Whether a change that has yet to settle could end one of its circuits.
+bool Origin::uses_changed_relay() const {
+  const auto has_changed = [this](const NodeId& id) {
+    const RelayInfo* before = settled().find(id);
+    const RelayInfo* now = roster_->find(id);
+    return before != nullptr && (now == nullptr || wire::encode(*before) != wire::encode(*now) ||
+                                 is_banned(*roster_.current(), id));
+  };
+  const auto crosses = [&](const Circuit* circuit) {
+    return std::ranges::any_of(circuit->path(), has_changed);
+  };
+  return std::ranges::any_of(kColours, [&](Colour colour) {
+    return std::ranges::any_of(of_colour(contexts_, colour).followers, crosses) ||
+           of_colour(stems_, colour).any_ready(crosses);
+  });
 }
 
 // A guard that was used but not stored would be drawn afresh at the next start. So new pins wait
@@ -321,22 +357,45 @@ void Origin::set_pins(const Pins& pins) {
 
 void Origin::tick() {
   const Time now = loop_.now();
-  const bool slept = now > last_tick_ + kSleep;
+  const bool slept = now > last_tick_ + kSleep + (is_idle() ? Loop::kLongestDeferral : 0s);
   last_tick_ = now;
-  tick_.start(kTick, [this] { tick(); });
+  if (is_unused()) {
+    idle_.emplace(loop_);
+    tick_.start_deferrable(kTick, [this] { tick(); });
+  } else {
+    idle_.reset();
+    tick_.start(kTick, [this] { tick(); });
+  }
   // The machine may have moved to a network from which only other guards can be dialled.
   const auto none_answers = [this](Colour colour) { return guards_.none_answers(colour); };
-  for (const Colour colour : kColours) {
+  for (const Colour colour : kColours)
     of_colour(seclusions_, colour).set_failing(none_answers(colour));
-    if (options_.kind == Kind::kHost && !of_colour(vanguards_, colour).has_heartbeat())
-      check_quiet_guards(colour, kRosterSilence);
-  }
   if (!has_pins_ || std::ranges::any_of(kColours, none_answers)) update_pins();
   // With no roster there are no circuits, whose delay would show that a bridge is silent.
   if (guards_.uses_bridges() && !feeds_.has_heard()) {
     for (const Colour colour : kColours) check_quiet_guards(colour, 0s);
   }
   if (slept) reconnect();
+}
+
+bool Origin::is_unused() const {
+  if (options_.kind == Kind::kClient && loop_.now() < last_stem_ + kClientIdleAfter) return false;
+  return std::ranges::none_of(kColours, [this](Colour colour) {
+    return of_colour(vanguards_, colour).has_heartbeat() || guards_.none_answers(colour) ||
+           !of_colour(contexts_, colour).carriers.empty();
+  });
+}
+
+// A host that has no pulse pings a guard from which not even the roster has come.
+void Origin::expect_guards(Colour colour) {
+  const Duration limit = roster_silence(*roster_.current());
+  Duration quiet{};
+  for (const NodeId& guard : watched_guards(colour))
+    quiet = std::max(quiet, links_.quiet_for(guard).value_or(limit));
+  of_colour(heartbeats_, colour).silence.start(quiet < limit ? limit - quiet : kTick, [=, this] {
+    if (!of_colour(vanguards_, colour).has_heartbeat()) check_quiet_guards(colour, limit - 1ms);
+    expect_guards(colour);
+  });
 }
 
 void Origin::note_links_cut() {
@@ -362,7 +421,7 @@ void Origin::beat(Colour colour) {
   });
 }
 
-void Origin::check_quiet_guards(Colour colour, Duration quiet) {
+std::set<NodeId> Origin::watched_guards(Colour colour) const {
   std::set<NodeId> watched;
   for (const RelayInfo* guard : guards_.in_use(colour)) {
     if (guard != nullptr) watched.insert(guard->id);
@@ -370,11 +429,13 @@ void Origin::check_quiet_guards(Colour colour, Duration quiet) {
   // A standby keeps the points that it took on, even after the first guard is back.
   for (const Circuit* circuit : of_colour(contexts_, colour).followers)
     watched.insert(circuit->path()[0]);
-  for (const NodeId& guard : watched) {
-    if (guards_.pinned(colour).contains(guard) &&
-        links_.quiet_for(guard).value_or(Duration::max()) > quiet) {
-      guards_.check(guard);
-    }
+  std::erase_if(watched, [&](const NodeId& id) { return !guards_.pinned(colour).contains(id); });
+  return watched;
+}
+
+void Origin::check_quiet_guards(Colour colour, Duration quiet) {
+  for (const NodeId& guard : watched_guards(colour)) {
+    if (links_.quiet_for(guard).value_or(Duration::max()) > quiet) guards_.check(guard);
   }
 }
 
@@ -452,6 +513,7 @@ Json Origin::status() const {
 }
 
 Stem Origin::stem(Colour colour, const NodeId& unwanted_end, const NodeId& unwanted_vanguard) {
+  last_stem_ = loop_.now();
   of_colour(heartbeats_, colour).stems_taken.count(loop_.now());
   if (options_.kind == Kind::kHost) beat(colour);
   guards_.hurry(colour);

@@ -70,10 +70,15 @@ class Origin {
   // For lookups behind that colour's guard. It may be ahead of `roster`. Do not keep it.
   RosterView& lookup_roster(Colour colour) { return feeds_.for_lookups(colour).view(); }
   // Fetches newer entries for that now, because a directory has shown that there may be some.
-  // A host is sent each as it comes.
   void refresh_roster(Colour colour) {
-    if (options_.kind == Kind::kClient) feeds_.for_lookups(colour).refresh();
+    if (follows_lazily()) feeds_.for_lookups(colour).refresh();
   }
+  // Whether its guards rest between answers, and so have a say in when an entry arrives.
+  bool follows_lazily() const {
+    return options_.kind == Kind::kClient || hosts_rest(*roster_.current()) > 0s;
+  }
+  // Whether it has long been unused behind both colours. Its loop is then idle.
+  bool is_idle() const { return idle_.has_value(); }
 
   // A visit is waiting for that colour to be ready, so it ends any long pause between tries.
   void hurry(Colour colour);
@@ -165,11 +170,16 @@ class Origin {
   void record_unfit_pins();
   std::string with_advice(const std::string& trouble) const;
   void review();
+  void revise();
   void settle();
+  bool uses_changed_relay() const;
   void update_pins();
   void tick();
+  bool is_unused() const;
+  void expect_guards(Colour colour);
   void reconnect();
   void beat(Colour colour);
+  std::set<NodeId> watched_guards(Colour colour) const;
   void check_quiet_guards(Colour colour, Duration quiet);
   void check_ready();
 
@@ -215,9 +225,13 @@ class Origin {
   // A host's, for each colour: the other colour's guard must not learn when there are visitors.
   struct Heartbeat {
     Timer timer;
+    Timer silence;
     Rate stems_taken{30s};
   };
-  std::array<Heartbeat, 2> heartbeats_{{{Timer(loop_)}, {Timer(loop_)}}};
+  std::array<Heartbeat, 2> heartbeats_{
+      {{Timer(loop_), Timer(loop_)}, {Timer(loop_), Timer(loop_)}}};
+  Time last_stem_ = loop_.now();
+  std::optional<Scheduler::Idle> idle_;
   Time last_tick_ = loop_.now();
   // Of the newest circuit to an introduction point.
   NodeId last_point_vanguard_;

@@ -52,6 +52,9 @@ class StemPool {
   void review(bool drop_all = false);
 
   std::size_t ready() const { return ready_.size(); }
+  bool any_ready(const std::function<bool(const Circuit*)>& test) const {
+    return std::ranges::any_of(ready_, [&](auto& entry) { return test(entry.stem.circuit.get()); });
+  }
   // Whether its circuits have lately been getting built.
   bool works() const { return works_ || empty_.running(); }
   Callback<> on_works_changed;

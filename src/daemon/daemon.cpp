@@ -137,7 +137,7 @@ Json Daemon::completed(const Json& of_role) const {
 
 // The allocator would keep the most that was ever in use, and bursts raise that for days.
 void Daemon::trim(Duration delay) {
-  trim_.start(delay, [this] {
+  trim_.start_deferrable(delay, [this] {
     malloc_trim(0);
     trim(kTrimGap);
   });
@@ -202,7 +202,7 @@ std::set<std::string> Daemon::trouble_in_status() const {
 }
 
 void Daemon::log_troubles() {
-  next_look_.start(kLookEvery, [this] { log_troubles(); });
+  next_look_.start_deferrable(kLookEvery, [this] { log_troubles(); });
   std::map<std::string, std::optional<std::string>> now;
   for (const std::string& trouble : troubles()) {
     const std::string kind = without_times(trouble);

@@ -7,6 +7,7 @@ namespace lh {
 namespace {
 
 constexpr Duration kGap = 1min;
+constexpr Duration kIdleGap = 30min;
 constexpr Duration kFreshFor = 1s;
 constexpr Duration kPatience = 1s;
 constexpr Duration kHung = 30s;
@@ -33,7 +34,7 @@ void DiskProbe::probe() {
     if (!std::exchange(failure_, failure) && failure) log::warning("{}", *failure);
     began_.reset();
     fresh_until_ = scheduler_.now() + kFreshFor;
-    next_.start(kGap, [this] { probe(); });
+    next_.start_deferrable(scheduler_.is_idle() ? kIdleGap : kGap, [this] { probe(); });
     answer();
   }));
 }

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "directory/backoff.h"
+#include "roster/settled_roster.h"
 #include "wire/codec.h"
 
 namespace lh {
@@ -38,6 +39,14 @@ std::string_view describe(wire::Declined declined) {
   return "is busy";
 }
 
+std::vector<NodeId> seats_down(const RosterRings& rings, const Seating& seating) {
+  std::vector<NodeId> down;
+  for (const SeatState& seat : seating.seats) {
+    if (rings.is_down(seat.id)) down.push_back(seat.id);
+  }
+  return down;
+}
+
 }  // namespace
 
 Json Acknowledgement::json() const {
@@ -68,8 +77,27 @@ Publication::Publication(const PublicationContext& context, Bytes descriptor)
 void Publication::review() {
   if (!acknowledgement_) return step_soon();
   if (review_.running()) return;
-  const Duration longest = std::min<Duration>(context_.rings.view()->parameters().settling, 1min);
+  if (context_.settled() != nullptr && !short_of_seats()) return await_settling();
+  const Duration longest = SettledRoster::delay(context_.rings.view()->parameters());
   review_.start(context_.random.between(0s, longest), [this] { step(); });
+}
+
+bool Publication::has_news_in(const RosterRings& rings) const {
+  const auto current = rings.locate(rings.ring_for(seating_.arc.ring.period), key_);
+  return current && (*current != seating_ || seats_down(rings, seating_) != down_);
+}
+
+// It looks at moments that are its own, and are the same whenever the entry came.
+void Publication::await_settling() {
+  if (!has_news_in(context_.rings)) return;
+  const Duration gap = std::max(SettledRoster::delay(context_.rings.view()->parameters()), 1s);
+  const Duration phase = load<std::uint32_t>(key_.bytes) * 1ms;
+  review_.start(gap - (context_.scheduler.now() - started_ + phase) % gap, [this] {
+    RosterRings older = context_.rings;
+    if (const Roster* settled = context_.settled())
+      older.settle([settled]() -> const Roster& { return *settled; });
+    has_news_in(older) ? step() : await_settling();
+  });
 }
 
 void Publication::step_soon() {
@@ -88,6 +116,7 @@ void Publication::retry(Duration spread) {
 
 void Publication::step() {
   follow_roster();
+  down_ = seats_down(context_.rings, seating_);
   const Time now = context_.scheduler.now();
   if (now >= audit_at_) audit();
   pay_tolls();

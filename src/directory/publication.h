@@ -32,6 +32,8 @@ struct PublicationContext {
   Time& next_slice;
   Turnstile& repairs;
   std::function<std::unique_ptr<Courier>()> courier;
+  // See PublisherPool.
+  const std::function<const Roster*()>& settled;
 };
 
 // Takes one revision of one period's descriptor to its directories, and keeps it there.
@@ -89,6 +91,8 @@ class Publication {
     puzzle::Effort toll = 0;
   };
 
+  bool has_news_in(const RosterRings& rings) const;
+  void await_settling();
   void step_soon();
   void step();
   void follow_roster();
@@ -117,6 +121,8 @@ class Publication {
   wire::Precedence precedence_;
   BlindedKey key_;
   Seating seating_;
+  // Those of its seats that were marked down at the last step.
+  std::vector<NodeId> down_;
   // Seats and spare holders.
   std::list<Holder> holders_;
   std::unique_ptr<TollPayer> payer_;

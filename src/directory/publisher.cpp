@@ -23,9 +23,9 @@ constexpr Duration kTwinPause = 1s;
 Publisher::Publisher(PublisherPool& pool, Options options)
     : pool_(pool),
       options_(std::move(options)),
-      context_{pool.scheduler(),  pool.random(),  pool.rings(),
-               pool.next_slice(), pool.repairs(), options_.courier},
-      subscription_(pool.rings().view().subscribe([this] { review(); })),
+      context_{pool.scheduler(), pool.random(),    pool.rings(), pool.next_slice(),
+               pool.repairs(),   options_.courier, pool.settled},
+      subscription_(pool.roster().subscribe([this] { review(); })),
       report_(pool.scheduler()) {}
 
 void Publisher::set_contents(DescriptorContents contents, Readers readers) {

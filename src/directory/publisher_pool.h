@@ -14,15 +14,20 @@ class PublisherPool {
       : scheduler_(scheduler),
         random_(random),
         rings_(rings),
+        roster_(rings.view()),
         first_tries_(scheduler, {fewest_at_once, kMostFirstTries}, [this] { return is_calm(); }),
         repairs_(scheduler, {2 * fewest_at_once, kMostRepairs, 1}, [this] { return is_calm(); }) {}
 
   // While nothing queues or is refused, more descriptors may set out together.
   std::function<bool()> is_calm = [] { return false; };
+  // If it gives a roster, repairs wait until that one shows the change: see SettledRoster.
+  std::function<const Roster*()> settled = [] { return nullptr; };
 
   Scheduler& scheduler() const { return scheduler_; }
   Random& random() const { return random_; }
   RosterRings& rings() const { return rings_; }
+  // Unlike the view of `rings`, it is never a passing copy.
+  RosterView& roster() const { return roster_; }
   // A turn is one descriptor on its first way out, with a circuit for each seat.
   Turnstile& first_tries() { return first_tries_; }
   // A turn is one later request: a retry, an audit, or a copy for a new seat or a spare.
@@ -39,6 +44,7 @@ class PublisherPool {
   Scheduler& scheduler_;
   Random& random_;
   RosterRings& rings_;
+  RosterView& roster_;
   Turnstile first_tries_;
   Turnstile repairs_;
   Time next_slice_;

@@ -27,6 +27,7 @@ constexpr Duration kOutdatedRest = 1h;
 // for each relay. The longest leaves an honest guard time to bring an entry before it is settled.
 constexpr double kRelaysForLongestRest = 96;
 constexpr double kRestInSettling = 0.75;
+constexpr Duration kShortestRest = 2ms;
 constexpr double kRelaysForLongestSpread = 80;
 constexpr Duration kLongestSpread = 2min;
 constexpr Duration kPauseForEachPairOfRelays = 1500us;
@@ -77,6 +78,12 @@ Duration idle_spread(const Roster& roster) {
 Duration longest_pause(const Roster& roster) {
   const auto relays = std::ssize(roster.relays());
   return std::min<Duration>(kPauseForEachPairOfRelays * relays * relays, 2min);
+}
+
+Duration hosts_rest(const Roster& roster) {
+  const auto relays = static_cast<double>(roster.relays().size());
+  const bool settles_late = roster.parameters().settling >= SettledRoster::kLongestDelay;
+  return settles_late && relays >= kRelaysForLongestRest ? longest_rest(roster) : 0s;
 }
 
 Follower::Follower(Scheduler& scheduler, Links& links, RosterView& view, Random& random,
@@ -175,8 +182,9 @@ void Follower::ask_afresh() {
 }
 
 Duration Follower::rest() const {
-  const bool lazy = options_.lazy && !view_->rings().empty() && view_.time_confirmed();
-  return lazy ? longest_rest(*view_.current()) : 2ms;
+  if (view_->rings().empty() || !view_.time_confirmed()) return kShortestRest;
+  if (options_.hosting) return std::max(hosts_rest(*view_.current()), kShortestRest);
+  return options_.lazy ? longest_rest(*view_.current()) : kShortestRest;
 }
 
 void Follower::ask() {

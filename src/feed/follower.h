@@ -29,6 +29,11 @@ Duration longest_pause(const Roster& roster);
 // Even the first pause after a failure is this part of it, or the doubling would take minutes.
 constexpr int kFirstPauseInSpread = 8;
 
+// Between a guard's answers to a host. It is a client's longest if the network is large and settles
+// late enough, and otherwise nothing. It never depends on visits, which the guard of the other
+// colour could then tell from the roster's age.
+Duration hosts_rest(const Roster& roster);
+
 // Keeps a RosterView up to date from one source at a time. It moves on from a source that fails,
 // stays silent, sends what does not verify, or has only old entries.
 class Follower {
@@ -36,6 +41,8 @@ class Follower {
   struct Options {
     // Rests between updates, for longer in a larger network: up to 45 s.
     bool lazy = false;
+    // Rests for `hosts_rest`, and does not pause for long after a failure as a lazy one does.
+    bool hosting = false;
     // A client's or a host's guards in use, best first. Unset, for a relay: the authorities in
     // turn, and other relays when those fail.
     std::function<std::vector<Peer>()> sources;

@@ -26,7 +26,8 @@ constexpr Duration kSpareLife = 5s;
 void Links::add_cell(CellQueue& queue) {
   if (spare_cells_.empty()) {
     queue.emplace_back();
-    if (!free_spares_.running()) free_spares_.start(kSpareLife, [this] { spare_cells_.clear(); });
+    if (!free_spares_.running())
+      free_spares_.start_deferrable(kSpareLife, [this] { spare_cells_.clear(); });
   } else {
     queue.splice(queue.end(), spare_cells_, spare_cells_.begin());
   }

@@ -321,7 +321,9 @@ RosterView::Milestones RosterView::milestones() const {
 void RosterView::tick() {
   // Every time in the calendar that moves a period in or out is a multiple of this.
   const auto step = std::min(roster_->calendar().length() / 8, roster_->calendar().allowance());
-  auto wait = std::min<Duration>(step - now().time_since_epoch() % step, 30s);
+  // The wall clock may jump, so it is looked at even if no entry comes.
+  const Duration longest = scheduler_.is_idle() ? 1min : 30s;
+  auto wait = std::min<Duration>(step - now().time_since_epoch() % step, longest);
   const auto awaited = next_voted_time();
   if (awaited) wait = std::min<Duration>(wait, *awaited - now());
   changed_ |= std::exchange(awaited_time_, awaited) != awaited;

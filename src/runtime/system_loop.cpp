@@ -4,6 +4,7 @@
 #include <sys/eventfd.h>
 #include <sys/resource.h>
 #include <sys/signalfd.h>
+#include <sys/timerfd.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -25,7 +26,7 @@ namespace {
 
 // By Watch::Kind.
 constexpr std::array<std::uint32_t, 3> kEvents{EPOLLIN, EPOLLOUT, EPOLLERR};
-// The clock of epoll's time-out stops during suspend.
+// The clock of epoll's time-out stops during suspend. An idle loop sets an alarm instead.
 constexpr Duration kLongestSleep = 5s;
 
 int opened(int descriptor) {
@@ -45,6 +46,12 @@ int look(int epoll, std::vector<epoll_event>& events, int milliseconds) {
   return count;
 }
 
+// 0 turns it off.
+void set_alarm(int alarm, Duration wait) {
+  const itimerspec setting{.it_value = {.tv_sec = wait / 1s, .tv_nsec = (wait % 1s).count()}};
+  timerfd_settime(alarm, 0, &setting, nullptr);
+}
+
 // For a descriptor that gives a record for each event.
 void on_each_record(Watch& watch, std::function<void(const signalfd_siginfo&)> task) {
   watch.when(Watch::kReadable, [&watch, task = std::move(task)] {
@@ -61,9 +68,11 @@ struct SystemLoop::State {
   std::vector<epoll_event> events = std::vector<epoll_event>(128);
   // The events of this turn that are still to be handled.
   std::span<epoll_event> pending;
-  // The first is the bell that other threads ring, and the rest are signals.
+  // The first is the bell that other threads ring, and the rest are signals and the alarm.
   std::list<Watch> records;
   int bell = -1;
+  int alarm = -1;
+  bool alarm_set = false;
   std::size_t loops = 1;
   bool signal_is_kernels = false;
   std::atomic<bool> stopped = false;
@@ -175,14 +184,22 @@ void SystemLoop::on_signal(int number, Task task) {
 bool SystemLoop::signal_is_kernels() const { return state_->signal_is_kernels; }
 
 int SystemLoop::sleep_milliseconds() {
-  const auto deadline = next_deadline();
-  const Duration wait =
-      deadline ? std::clamp(*deadline - now(), 0ns, kLongestSleep) : kLongestSleep;
+  const Duration wait = std::max(next_wake_up() - now(), 0ns);
+  const bool clock_stopped = state_->clock_stopped_at.load() != Time::max();
+  int& alarm = state_->alarm;
+  if (is_idle() && alarm < 0) {
+    alarm = timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC | TFD_NONBLOCK);
+    if (alarm >= 0) on_each_record(state_->records.emplace_back(*this, alarm), [](const auto&) {});
+  }
+  const bool by_alarm = alarm >= 0 && wait > kLongestSleep && !clock_stopped;
+  if (by_alarm) set_alarm(alarm, wait);
+  if (std::exchange(state_->alarm_set, by_alarm) && !by_alarm) set_alarm(alarm, 0s);
   const std::lock_guard lock(state_->mutex);
   state_->sleeping = state_->deferred.empty() && state_->round.empty();
   if (!state_->sleeping) return 0;
-  if (wait > 0ns && state_->clock_stopped_at.load() != Time::max()) return -1;
-  return static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(wait).count());
+  if (by_alarm || (wait > 0ns && clock_stopped)) return -1;
+  return static_cast<int>(
+      std::chrono::ceil<std::chrono::milliseconds>(std::min(wait, kLongestSleep)).count());
 }
 
 bool SystemLoop::turn(bool may_sleep) {
@@ -196,6 +213,7 @@ bool SystemLoop::turn(bool may_sleep) {
 
   // Events that are left after a stop are reported again.
   state.pending = std::span(state.events).first(std::max(count, 0));
+  if (!state.stopped) fire_deferred();
   while (!state.pending.empty() && !state.stopped) {
     const epoll_event event = state.pending.front();
     state.pending = state.pending.subspan(1);

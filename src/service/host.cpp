@@ -40,6 +40,12 @@ Secret id_for(const Host::Options& options, Random& random) {
   return options.new_addresses ? random.draw<Secret>() : host_id(options.state, random);
 }
 
+// News that a seat makes it ask for stays behind that colour's guard.
+RosterRings rings_behind(Origin& origin, Colour colour) {
+  return {[&origin, colour]() -> RosterView& { return origin.lookup_roster(colour); },
+          [&origin, colour] { origin.refresh_roster(colour); }};
+}
+
 std::optional<std::string> complaint_in(const Json& service) {
   if (service.contains("unwell")) return service["unwell"].get<std::string>();
   if (service.contains("trouble")) return service["trouble"].get<std::string>();
@@ -65,8 +71,8 @@ Host::Host(Loop& loop, const Options& options)
                      .route = options.route,
                      .new_addresses = options.new_addresses,
                      .pins = options.pins}),
-      rings_(origin_.roster(), [] {}),
-      upkeep_{{{origin_, rings_, Colour::kAmber}, {origin_, rings_, Colour::kBlue}}},
+      rings_{rings_behind(origin_, Colour::kAmber), rings_behind(origin_, Colour::kBlue)},
+      upkeep_{{{origin_, rings_.front(), Colour::kAmber}, {origin_, rings_.back(), Colour::kBlue}}},
       commons_{origin_, upkeep_, SessionCommons(loop), options.points_at_seats,
                id_for(options, origin_.random())},
       drain_(loop),
@@ -104,12 +110,14 @@ Host::Host(Loop& loop, const Options& options)
 }
 
 void Host::take_pulse() {
-  pulse_.start(kPulseGap, [this, due = origin_.loop().now() + kPulseGap] {
+  const Duration deferral = origin_.is_idle() ? Loop::kLongestDeferral : 0s;
+  const Task beat = [this, due = origin_.loop().now() + kPulseGap + deferral] {
     take_pulse();
     const Duration stall = origin_.loop().now() - due;
     if (stall < kShortStall) return;
     for (auto& [name, entry] : services_) entry.service->was_absent(stall >= kLongStall);
-  });
+  };
+  origin_.is_idle() ? pulse_.start_deferrable(kPulseGap, beat) : pulse_.start(kPulseGap, beat);
 }
 
 StoredServices Host::to_read(const std::vector<ServiceConfig>& configs, bool replacing) const {

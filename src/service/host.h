@@ -124,7 +124,7 @@ class Host {
   Path state_;
   std::chrono::seconds period_length_;
   Origin origin_;
-  RosterRings rings_;
+  std::array<RosterRings, 2> rings_;
   std::array<Upkeep, 2> upkeep_;
   HostCommons commons_;
   std::map<std::string, Entry> services_;

@@ -16,6 +16,10 @@ constexpr Duration kGather = 1s;
 constexpr Duration kLongestStart = 10s;
 constexpr Duration kCalmReview = 1min;
 constexpr Duration kShortReview = 1s;
+// After so long with no introduction, its points are probed that much less often. Each service goes
+// by its own, or a point could tell that another on the same host has a visitor.
+constexpr Duration kUnvisitedAfter = 15min;
+constexpr Duration kUnvisitedTrust = 4min;
 constexpr std::size_t kMostShunned = 8;
 // A new point needs a new descriptor, and so costs six times what an old one does. Relays that are
 // marked down often come back, so a spare point waits this part of the spread for its own.
@@ -127,9 +131,26 @@ void PointSet::review() {
   give_turns();
   const bool whole = points_.size() >= wanted_ && working(listed_) > 0 &&
                      std::ranges::none_of(points_, &Entry::down);
-  review_.start_at(std::min(now + (whole ? kCalmReview : kShortReview), probe_if_quiet()),
+  review_.start_at(std::min(whole ? next_calm_review() : now + kShortReview, probe_if_quiet()),
                    [this] { review(); });
   announce(false);
+}
+
+bool PointSet::is_unvisited() const {
+  return !frozen_ && context_.scheduler.now() >= visited_ + kUnvisitedAfter;
+}
+
+Time PointSet::next_calm_review() const {
+  const Time now = context_.scheduler.now();
+  if (!is_unvisited() || wanted_ > kUsualPoints) return now + kCalmReview;
+  Time next = Time::max();
+  for (const Entries* entries : {&points_, &retired_}) {
+    for (const Entry& entry : *entries) {
+      const bool is_well = entry.point.registered() && entry.ends > now;
+      next = std::min(next, is_well ? entry.ends : now + kCalmReview);
+    }
+  }
+  return next;
 }
 
 // One point at a time, so that each has its turn. Returns when to look again.
@@ -144,6 +165,7 @@ Time PointSet::probe_if_quiet() {
     if (stalest == nullptr || point.trusted_until() < stalest->trusted_until()) stalest = &point;
   }
   if (stalest == nullptr) return Time::max();
+  if (is_unvisited()) trusted += kUnvisitedTrust;
   if (context_.scheduler.now() < trusted) return trusted;
   stalest->probe();
   return Time::max();
@@ -263,6 +285,8 @@ void PointSet::announce(bool waited) {
 
 void PointSet::weigh_load(std::size_t introductions, const Point& point) {
   const Time now = context_.scheduler.now();
+  if (is_unvisited()) review_soon();
+  if (introductions > 0) visited_ = now;
   for (std::size_t i = 0; i < introductions; ++i) {
     arrivals_.count(now);
     popularity_.count(now);

@@ -63,6 +63,8 @@ class PointSet {
   using Entries = std::list<Entry>;
 
   void review();
+  bool is_unvisited() const;
+  Time next_calm_review() const;
   Time probe_if_quiet();
   void replace_failed();
   void retire_worn();
@@ -89,6 +91,7 @@ class PointSet {
 
   Rate arrivals_{2s};
   Rate popularity_{30s};
+  Time visited_ = context_.scheduler.now();
   Time load_began_{};
   Time load_seen_{};
 

@@ -42,7 +42,7 @@ class PortHealth::Server {
 
   // Of a backend that the kernel cannot see, each port knows only what its own dials have found.
   void look() {
-    next_look_.start(kLookGap, [this] { look(); });
+    next_look_.start_deferrable(kLookGap, [this] { look(); });
     const auto is_up = [](PortHealth* it) {
       return it->backend_->was_up() || it->backend_->is_up();
     };

@@ -116,7 +116,7 @@ void Service::follow_health() {
   // Without keys it could neither tell the others, nor hear that one of them has taken over.
   if (identity_.signing_keys() != nullptr) {
     well = well && identity_.can_sign_at(network_time() + kKeysMargin);
-    health_.start(kKeysMargin / 3, [this] { follow_health(); });
+    health_.start_deferrable(kKeysMargin / 3, [this] { follow_health(); });
   }
   membership_.set_fitness(well ? wire::Fitness::kWell : wire::Fitness::kUnwell);
   if (sessions_.is_health_known()) membership_.note_fitness_known();

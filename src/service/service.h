@@ -22,6 +22,9 @@ struct Upkeep {
         admission(origin.loop()),
         watch(origin.loop(), [this] { return publishers.is_calm(); }) {
     pace.is_calm = publishers.is_calm = [&origin, colour] { return !origin.strained(colour); };
+    publishers.settled = [&origin] {
+      return origin.follows_lazily() ? &origin.settled() : nullptr;
+    };
     pace.spread = [&origin] { return idle_spread(origin.settled()) * 5 / 2; };
   }
   PublisherPool publishers;

@@ -122,14 +122,21 @@ void EarlyKeys::replace() {
   const Time next =
       scheduler_.now() + random_.between(kShortestTerm, wire::kEarlyKeyLife - kOverlap);
   former_ = std::exchange(present_, Key{DhKey::generate(), next + kOverlap});
-  if (former_) erase_.start_at(former_->ends, [this] { former_.reset(); });
-  replace_.start_at(next, [this] {
-    replace();
-    on_replaced();
-  });
+  if (former_ && ever_offered_) erase_.start_at(former_->ends, [this] { former_.reset(); });
+  replace_at(next);
 }
 
-wire::EarlyKey EarlyKeys::offer(const wire::EarlyStamp& stamp) const {
+void EarlyKeys::replace_at(Time next) {
+  const Task task = [this] {
+    replace();
+    on_replaced();
+  };
+  if (ever_offered_) return replace_.start_at(next, task);
+  replace_.start_deferrable(next - scheduler_.now(), task);
+}
+
+wire::EarlyKey EarlyKeys::offer(const wire::EarlyStamp& stamp) {
+  if (!std::exchange(ever_offered_, true)) replace_at(replace_.deadline());
   wire::EarlyKey offer{signer_.public_key(), present_->secret.public_key(), stamp, keeper_};
   offer.signature = signer_.sign(kKeyLabel, signed_part(offer));
   return offer;

@@ -80,7 +80,7 @@ class EarlyKeys {
 
   // The key that the descriptor is to list for the point.
   DhKey intro_key() const { return link_key(signer_); }
-  wire::EarlyKey offer(const wire::EarlyStamp& stamp) const;
+  wire::EarlyKey offer(const wire::EarlyStamp& stamp);
   const wire::KeeperId& keeper() const { return keeper_; }
   Callback<> on_replaced;
 
@@ -96,6 +96,7 @@ class EarlyKeys {
     Time ends;
   };
   void replace();
+  void replace_at(Time next);
 
   Scheduler& scheduler_;
   Random& random_;
@@ -103,6 +104,8 @@ class EarlyKeys {
   const wire::KeeperId keeper_ = random_.draw<wire::KeeperId>();
   std::optional<Key> present_;
   std::optional<Key> former_;
+  // Until then nobody can know a key, and replacing it need not wake an idle host.
+  bool ever_offered_ = false;
   Timer replace_;
   Timer erase_;
 };

@@ -84,6 +84,28 @@ Json describe_cpu(const Usage& usage) {
   return cpu;
 }
 
+// For each group of machines, the mean of its nodes.
+Json describe_nodes(const Cast& cast) {
+  Json groups = Json::object();
+  for (std::size_t group = 0; group < cast.scenario.machines.size(); ++group) {
+    const auto nodes = std::ranges::count(cast.members, group, &Member::group);
+    if (nodes == 0) continue;
+    double bytes = 0;
+    double wake_ups = 0;
+    for (const Machine* machine : cast.machines[group]) {
+      for (const Usage& used : machine->meter().slices()) {
+        bytes += static_cast<double>(used.bytes + used.bytes_received);
+        wake_ups += static_cast<double>(used.wake_ups);
+      }
+    }
+    const double seconds = in_seconds(cast.scenario.duration) * static_cast<double>(nodes);
+    groups[cast.scenario.machines[group].name] = {
+        {"mb_per_month", rounded(bytes / seconds * in_seconds(30 * 24h) / 1e6)},
+        {"wake_ups_per_s", rounded(wake_ups / seconds)}};
+  }
+  return groups;
+}
+
 // At the end, by the first authority that runs.
 Json describe_weights(const Cast& cast) {
   Json groups = Json::object();
@@ -190,6 +212,7 @@ Json report(const Cast& cast) {
              {"network", describe(usage)},
              {"causes", describe_causes(usage)},
              {"cpu_s", describe_cpu(usage)},
+             {"nodes", describe_nodes(cast)},
              {"publishes", describe_publishes(cast)},
              {"shares", describe_shares(cast)},
              {"weights", describe_weights(cast)},

@@ -87,5 +87,43 @@ TEST(Lifetime, AGuardedHandlerStopsWithItsOwner) {
   EXPECT_EQ(total, 1);
 }
 
+struct Sleeper : ManualScheduler {
+  using ManualScheduler::fire_deferred;
+  using ManualScheduler::next_wake_up;
+};
+
+RC_GTEST_PROP(Timer, OnlyAnIdleThreadSleepsPastADeferrableOne, ()) {
+  Sleeper scheduler;
+  std::array<std::optional<Timer>, 20> timers;
+  Time first = Time::max();
+  Time first_if_idle = Time::max();
+  for (std::optional<Timer>& timer : timers) {
+    const Duration delay = 1s * *rc::gen::resize(100, rc::gen::inRange(0, 200));
+    timer.emplace(scheduler).start_deferrable(delay, [] {});
+    const bool exact = *rc::gen::resize(100, rc::gen::inRange(0, 8)) == 0;
+    if (exact) timer->start(delay, [] {});
+    first = std::min(first, timer->deadline());
+    first_if_idle =
+        std::min(first_if_idle, timer->deadline() + (exact ? 0s : Scheduler::kLongestDeferral));
+  }
+  std::optional<Scheduler::Idle> idle(std::in_place, scheduler);
+  RC_ASSERT(scheduler.next_wake_up() == first_if_idle);
+  idle.reset();
+  RC_ASSERT(scheduler.next_wake_up() == first);
+}
+
+TEST(Timer, ADeferredOneRunsAtTheNextWakeUpButNeverEarly) {
+  Sleeper scheduler;
+  const Scheduler::Idle idle(scheduler);
+  Timer timer(scheduler);
+  timer.start_deferrable(5s, [] {});
+  scheduler.stall(4s);
+  scheduler.fire_deferred();
+  EXPECT_TRUE(timer.running());
+  scheduler.stall(20s);
+  scheduler.fire_deferred();
+  EXPECT_FALSE(timer.running());
+}
+
 }  // namespace
 }  // namespace lh

@@ -246,6 +246,28 @@ struct Host {
   std::list<Publisher> publishers;
 };
 
+// Or a guard, which rests between its answers, could choose a moment that the new seat sees.
+TEST(PublisherPool, RepairsAtTheSameMomentHoweverLateTheEntryCame) {
+  const auto repaired_after = [](Duration late) {
+    Scene scene({.settling = 5min, .only_service_arcs = true});
+    scene.published();
+    std::optional<Roster> settled(scene.roster());
+    scene.pool().settled = [&] { return &*settled; };
+    const Time signed_at = scene.scheduler.now();
+    scene.remove(scene.seats()[0]);
+    scene.run(late);
+    scene.teach_all();
+    scene.run(1min - late);
+    EXPECT_EQ(scene.sent[Kind::kPut], 7U);
+    settled.emplace(scene.roster());
+    while (scene.sent[Kind::kPut] == 7 && scene.scheduler.now() < signed_at + 1h) scene.run(1s);
+    return scene.scheduler.now() - signed_at;
+  };
+  const Duration prompt = repaired_after(0s);
+  EXPECT_LE(prompt, 121s);
+  EXPECT_LE(std::chrono::abs(repaired_after(48s) - prompt), 1s);
+}
+
 TEST(PublisherPool, LetsOnlySoManyOutAtOnce) {
   Scene scene;
   Host host(scene, 7);

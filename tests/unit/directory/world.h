@@ -133,6 +133,7 @@ class World {
   void kill_service() { kill_host(service); }
   void kill_host(Node host);
   // Null while it is dead.
+  PublisherPool& pool() const { return *hosts_[0].pool; }
   Publisher* publisher() const { return publisher(service); }
   Publisher* publisher(Node host) const { return hosts_[host - service].publisher.get(); }
   // The highest so far.

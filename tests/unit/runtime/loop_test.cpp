@@ -27,6 +27,20 @@ struct Pair {
   std::unique_ptr<Socket> far;
 };
 
+// The wait is long enough to need the alarm.
+TEST(IdleLoop, PutsOffAChoreUntilATimerWakesIt) {
+  SystemLoop loop;
+  const Scheduler::Idle idle(loop);
+  Timer chore(loop);
+  Timer end(loop);
+  std::optional<Time> done_at;
+  chore.start_deferrable(1s, [&] { done_at = loop.now(); });
+  const Time due = loop.now() + 5200ms;
+  end.start_at(due, [&] { loop.stop(); });
+  loop.run();
+  EXPECT_GE(done_at, due);
+}
+
 // An empty name would be an abstract socket's, which any user may take.
 TEST(Socket, RefusesANameThatDoesNotFit) {
   SystemLoop loop;

@@ -21,6 +21,7 @@ constexpr std::string_view kNetwork = R"(
 duration_s = {2}
 warm_up_s = 30
 lead_in_s = 0
+settling_s = {3}
 [[machines]]
 name = "authority"
 authorities = 1
@@ -37,8 +38,8 @@ name = "client"
 
 // A host with one service of each colour, named after it. Each node has its own machine.
 struct OneHost : testing::Test {
-  explicit OneHost(int delay_ms = 0, int relays = 24, int seconds = 600)
-      : cast(Scenario::parse(fmt::format(kNetwork, delay_ms, relays, seconds), "network"),
+  explicit OneHost(int delay_ms = 0, int relays = 24, int seconds = 600, int settling = 2)
+      : cast(Scenario::parse(fmt::format(kNetwork, delay_ms, relays, seconds, settling), "network"),
              setting("LH_FIRST_SEED", 1)) {
     const Acting acting(host.node);
     while (services.size() < 2) {
@@ -302,7 +303,9 @@ INSTANTIATE_TEST_SUITE_P(Each, ColourLimits, testing::Values(Colour::kAmber, Col
 
 // It has had no visitor for 15 minutes.
 struct UnvisitedHost : OneHost {
-  UnvisitedHost() : OneHost(0, 24, 3600) { run_for(15min); }
+  explicit UnvisitedHost(int relays = 24, int settling = 2) : OneHost(0, relays, 3600, settling) {
+    run_for(15min);
+  }
 
   // In the next minute. A pulse is about 60, since each beat crosses two links.
   int stem_cells() {
@@ -351,6 +354,59 @@ TEST_F(UnvisitedHost, StaysAlertWhileAnotherHostHasItsKey) {
   launch<Host>(cast.add(*cast.machines[3][0], 3, Role::kHost), standby);
   run_for(17min);
   EXPECT_LE(time_to_notice_a_silent_guard(), 5s);
+}
+
+TEST_F(UnvisitedHost, KeepsNoCircuitsOfAColourUntilItHasAServiceOfIt) {
+  const std::vector<ServiceConfig> both = options.services;
+  std::erase_if(options.services, [](const ServiceConfig& it) { return it.name == "amber"; });
+  kill(host);
+  launch<Host>(host, options);
+  run_for(62min);
+  EXPECT_EQ(inside<Host>(host).origin().ready_stems(Colour::kAmber), 0U);
+  host.process->defer([&] {
+    EXPECT_EQ(inside<Host>(host).origin().trouble(), std::nullopt);
+    inside<Host>(host).configure(both);
+  });
+  run_for(5s);
+  EXPECT_TRUE(is_reached());
+}
+
+// The smallest network on which its guards rest.
+struct RestingHost : UnvisitedHost {
+  RestingHost() : UnvisitedHost(96, 60) { run_for(2min); }
+
+  struct Cost {
+    std::uint64_t roster_cells = 0;
+    std::uint64_t wake_ups = 0;
+  };
+  Cost cost_of(Duration span) {
+    const std::size_t first = (cast.fabric.now() - cast.zero) / kSlice;
+    run_for(span);
+    Cost cost;
+    for (const Machine* machine : cast.machines | std::views::join) {
+      for (Usage used : std::span(machine->meter().slices()).subspan(first, span / kSlice)) {
+        cost.roster_cells += used[label_of(Role::kHost, Cause::kRoster)].messages;
+        if (machine == &host.node.machine) cost.wake_ups += used.wake_ups;
+      }
+    }
+    return cost;
+  }
+};
+
+TEST_F(RestingHost, SeldomWakesAndStillLeavesASilentGuard) {
+  const Cost cost = cost_of(5min);
+  EXPECT_NEAR(cost.roster_cells, 13, 1);
+  // Any timer that ran every 5 s would make as many by itself.
+  EXPECT_LT(cost.wake_ups, cost.roster_cells + 60);
+  EXPECT_LE(time_to_notice_a_silent_guard(), 60s);
+  EXPECT_TRUE(is_reached());
+}
+
+// The guard of the other colour can see how old the host's roster is.
+TEST_F(RestingHost, AVisitMakesItAlertAndLeavesThePaceOfItsRosterAlone) {
+  ASSERT_TRUE(is_reached());
+  EXPECT_NEAR(cost_of(3min).roster_cells, 7, 1);
+  EXPECT_LE(time_to_notice_a_silent_guard(), 7s);
 }
 
 }  // namespace

@@ -91,6 +91,7 @@ void Machine::receive(Arrival arrival) {
       return;
     }
     processor_.interrupt(cost::kPacket + hardware_.packet_cpu);
+    usage().bytes_received += arrival.packet->size();
     arrival.at = *through;
     if (arrival.at > now_) return expect(std::move(arrival));
   }

@@ -37,6 +37,9 @@ struct Usage {
   std::uint64_t repeats = 0;
   std::uint64_t dropped = 0;
   std::uint64_t bytes = 0;
+  std::uint64_t bytes_received = 0;
+  // Of its processes' loops.
+  std::uint64_t wake_ups = 0;
   std::uint64_t connections = 0;
   // By role, and last the kernel's own.
   std::array<Duration, kRoles + 1> cpu{};

@@ -42,10 +42,15 @@ void Process::wake() {
 
 void Process::run() {
   if (frozen_) return;
+  // Its timer has been put off since this turn was planned.
+  if (is_idle() && ready_.empty() && deferred_.empty() && next_wake_up() > now())
+    return wake_at(next_wake_up());
   Processor& processor = node_.machine.processor();
   in_turn_ = true;
   processor.charge(cost::kTurn);
+  if (std::exchange(slept_, false)) ++node_.machine.usage().wake_ups;
   const Time looked = now();
+  fire_deferred();
   for (std::size_t count = ready_.size(); count > 0; --count) {
     Source* source = ready_.front();
     ready_.pop_front();
@@ -64,11 +69,12 @@ void Process::run() {
   run_deferred();
   in_turn_ = false;
 
-  if (!ready_.empty() || !deferred_.empty()) {
+  slept_ = ready_.empty() && deferred_.empty();
+  if (!slept_) {
     wake();
-  } else if (const auto deadline = next_deadline()) {
+  } else if (next_deadline()) {
     // epoll sleeps for whole milliseconds.
-    const Duration wait = std::clamp<Duration>(*deadline - now(), 0s, 1h);
+    const Duration wait = std::clamp<Duration>(next_wake_up() - now(), 0s, 1h);
     wake_at(now() + std::chrono::ceil<std::chrono::milliseconds>(wait));
   }
 }

@@ -70,6 +70,7 @@ class Process final : private Tracer, public Loop, private Thread {
   Node& node_;
   bool frozen_ = false;
   bool in_turn_ = false;
+  bool slept_ = false;
   // Null for one that has been destroyed since.
   std::deque<Source*> ready_;
   std::uint64_t first_ready_ = 1;
