@@ -7,8 +7,9 @@ It prints one line of JSON, after about half an hour. docs/performance.md has th
 
 import json
 import time
+from typing import cast
 
-from tests.e2e.harness import echo, read_exactly
+from tests.e2e.harness import Network, echo, read_exactly
 from tests.e2e.harness.founded import Founded, Place
 
 from .common import parser_for, scratch_lab
@@ -33,11 +34,12 @@ def main() -> None:
         def churn(seconds: float) -> None:
             """Each relay is gone before anyone uses it, so it only makes entries."""
             for _ in range(round(seconds / CHURN_GAP)):
-                relay = network.start_relay(place())
+                relay = founded.start_relay(place())
                 time.sleep(CHURN_GAP)
                 relay.kill()
 
-        network = Founded(lab, place(), [place() for _ in range(RELAYS)], settling="1m")
+        founded = Founded(lab, place(), [place() for _ in range(RELAYS)], settling="1m")
+        network = cast(Network, founded)
         hosts = [lab.host(network, {7: lab.backend(echo)}) for _ in range(options.nodes)]
         clients = [lab.client(network) for _ in range(options.nodes)]
         addresses = [host.address for host in hosts]
