@@ -152,3 +152,16 @@ def test_a_trouble_that_counts_seconds_is_logged_once(lab):
     logs(relay, "warning: the newest roster is")
     network.resume(*network.authorities())
     logs(relay, "no longer so: the newest roster is")
+
+
+def test_a_bridge_reloads_its_bandwidth_and_shows_the_network(lab, network):
+    config = lab.folder("etc") / "bridge.toml"
+    config.write_text('colour = "amber"')
+    flags = ["--network", network.file, "--config", config, f"--advertise=127.0.0.1:{lab.port()}"]
+    bridge = lab.daemon("bridge", *flags)
+    eventually(lambda: bridge.status().get("healthy"), "the bridge to be well")
+    assert network_status(bridge)["relays"]
+    config.write_text('colour = "amber"\nbandwidth = "1kB/s"')
+    assert "at least 10kB/s" in run("reload", "--state", bridge.state, status=1).stderr
+    config.write_text('colour = "amber"\nbandwidth = "1MB/s"')
+    run("reload", "--state", bridge.state)
