@@ -118,6 +118,12 @@ void Publication::step() {
   follow_roster();
   down_ = seats_down(context_.rings, seating_);
   const Time now = context_.scheduler.now();
+  // Every audit would fail, and the host would return to send each descriptor to every seat and
+  // spare again, all through one guard.
+  if (acknowledgement_ && !context_.online()) {
+    timer_.start(kLongestPause, [this] { step(); });
+    return on_progress();
+  }
   if (now >= audit_at_) audit();
   pay_tolls();
   acknowledge();

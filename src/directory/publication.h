@@ -34,6 +34,7 @@ struct PublicationContext {
   std::function<std::unique_ptr<Courier>()> courier;
   // See PublisherPool.
   const std::function<const Roster*()>& settled;
+  const std::function<bool()>& online;
 };
 
 // Takes one revision of one period's descriptor to its directories, and keeps it there.

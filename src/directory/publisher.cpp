@@ -24,7 +24,7 @@ Publisher::Publisher(PublisherPool& pool, Options options)
     : pool_(pool),
       options_(std::move(options)),
       context_{pool.scheduler(), pool.random(),    pool.rings(), pool.next_slice(),
-               pool.repairs(),   options_.courier, pool.settled},
+               pool.repairs(),   options_.courier, pool.settled, options_.online},
       subscription_(pool.roster().subscribe([this] { review(); })),
       report_(pool.scheduler()) {}
 

@@ -24,6 +24,8 @@ class Publisher {
     // ours would, and then it is kept published in place of ours. Otherwise it is outbid. The
     // handler may call `amend`, and nothing else.
     std::function<bool(const wire::Descriptor&)> merge = [](const auto&) { return false; };
+    // False while the host knows that it can reach no directory.
+    std::function<bool()> online = [] { return true; };
   };
 
   // Of the current period.

@@ -88,7 +88,8 @@ Publisher::Options Service::publishing() {
               },
           .courier = [this] { return origin_.courier(colour_of(key())); },
           .may_revise = [this] { return membership_.may_publish(); },
-          .merge = [this](const wire::Descriptor& shown) { return merge(shown); }};
+          .merge = [this](const wire::Descriptor& shown) { return merge(shown); },
+          .online = [this] { return !origin_.trouble(colour_of(key())); }};
 }
 
 void Service::configure(const Identity& identity, const ServiceConfig& config) {

@@ -236,12 +236,14 @@ struct Host {
     for (int i = 0; i < services; ++i) {
       const IdentityKey key(scene.random.draw<Secret>());
       publishers
-          .emplace_back(pool, Publisher::Options{key.public_key(),
-                                                 [key](Period at) { return delegate(key, at, 4h); },
-                                                 [&scene] { return scene.courier(scene.service); }})
+          .emplace_back(pool, Publisher::Options{.service = key.public_key(),
+ .delegation = [key](Period at) { return delegate(key, at, 4h); },
+ .courier = [&scene] { return scene.courier(scene.service); },
+ .online = [this] { return online; }})
           .set_contents({});
     }
   }
+  bool online = true;
   PublisherPool pool;
   std::list<Publisher> publishers;
 };
@@ -266,6 +268,24 @@ TEST(PublisherPool, RepairsAtTheSameMomentHoweverLateTheEntryCame) {
   const Duration prompt = repaired_after(0s);
   EXPECT_LE(prompt, 121s);
   EXPECT_LE(std::chrono::abs(repaired_after(48s) - prompt), 1s);
+}
+
+TEST(Publisher, SendsNoDescriptorAgainAfterItsOwnOutage) {
+  Scene scene({.period = 240s, .into_period = 1s});
+  Host host(scene, 1);
+  scene.run(5s);
+  ASSERT_EQ(host.publishers.front().status().trouble, "");
+  scene.sent.clear();
+  host.online = false;
+  const auto usual = std::exchange(scene.fate, [](const auto& /*message*/) {
+    return World::Fate{.request_lost = true};
+  });
+  scene.run(40s);
+  host.online = true;
+  scene.fate = usual;
+  scene.run(10s);
+  EXPECT_EQ(scene.sent[Kind::kPut], 0U);
+  EXPECT_GT(scene.sent[Kind::kAudit], 0U);
 }
 
 TEST(PublisherPool, LetsOnlySoManyOutAtOnce) {
