@@ -31,6 +31,8 @@ class Attempt {
   Callback<bool> on_waiting;
   // The service has taken it.
   Callback<> on_accepted;
+  // Its rendezvous point should have answered by now.
+  Callback<> on_rendezvous_overdue;
   // Nothing more is sent unless `retry` is called.
   Callback<const wire::IntroBusy&> on_busy;
   // After `retry`: the puzzle is solved, the pause is over, and the introduction has left again.

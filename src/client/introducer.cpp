@@ -49,6 +49,11 @@ Introducer::Introducer(Origin& origin, Workers& solvers, Request request)
     ride();
     return;
   }
+  if (!rendezvous_.circuit->built()) {
+    rendezvous_due_.start(rendezvous_.circuit->patience(), [this] {
+      if (rendezvous_.circuit && !rendezvous_.circuit->built()) on_rendezvous_overdue();
+    });
+  }
   const auto begin = [this](ByteSpan /*reply*/) {
     if (seal()) send(std::nullopt);
   };

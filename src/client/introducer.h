@@ -76,6 +76,7 @@ class Introducer final : public Attempt {
   // Of the key under which this attempt sent early data.
   std::optional<wire::KeeperId> keeper_;
   Timer pause_;
+  Timer rendezvous_due_{origin_.loop()};
   Lifetime lifetime_;
 };
 

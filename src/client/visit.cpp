@@ -261,6 +261,10 @@ void Visit::watch(Try& entry) {
     points_.set_holding(entry.point, false);
     points_.mark_registered(entry.point);
   };
+  attempt.on_rendezvous_overdue = [this, &entry] {
+    entry.due = scheduler_.now();
+    plan();
+  };
   attempt.on_busy = [this, &entry](const wire::IntroBusy& busy) { pay(entry, busy); };
   attempt.on_resent = [this, &entry] { await_point(entry); };
   attempt.on_refused = [this, &entry](const wire::Refusal& refusal) { refused(entry, refusal); };

@@ -18,6 +18,8 @@ class MockNetwork {
     kSilent,
     // The host accepts, and nothing more is heard.
     kStalls,
+    // The point takes it, but the rendezvous point never answers.
+    kNoRendezvous,
     kBreaks,
     // The host's circuit has broken, and its lease runs.
     kAway,
@@ -158,6 +160,7 @@ class MockNetwork {
       });
     }
     void finish(Fate fate) {
+      if (fate == Fate::kNoRendezvous) return on_rendezvous_overdue();
       if (fate == Fate::kStalls) return on_accepted();
       if (fate == Fate::kHeld) return miss(fate, Setback::kSilent);
       if (fate == Fate::kWithdrawn) return miss(fate, Setback::kWithdrawn);

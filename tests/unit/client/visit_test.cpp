@@ -34,6 +34,13 @@ TEST_F(VisitTest, InCalmItMakesOneLookupAndOneAttempt) {
   EXPECT_EQ(std::tuple(lookups, points_tried.size(), suspicions, alive), std::tuple(1, 1, 0, 0));
 }
 
+TEST_F(VisitTest, ASilentRendezvousPointIsHedgedBeforeTheGreetingIsOverdue) {
+  first(Fate::kNoRendezvous);
+  run();
+  EXPECT_TRUE(met());
+  EXPECT_EQ(took, kLookup + 2 * kAttempt);
+}
+
 TEST_F(VisitTest, AHelloThatRidesSavesTheIntroduction) {
   ride = Fate::kMeets;
   run();
