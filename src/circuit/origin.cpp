@@ -274,7 +274,18 @@ void Origin::revise() {
     }
   }
   leave_banned_relays();
+  check_marked_guards();
   check_ready();
+}
+
+// So that a dead link is given up. Kept, it would be deep in TCP's back-off when its guard returns.
+void Origin::check_marked_guards() {
+  for (const Colour colour : kColours) {
+    for (const auto& pin : guards_.pinned(colour).pins) {
+      const RelayInfo* guard = guards_.find(pin.id);
+      if (guard != nullptr && !guard->up() && links_.quiet_for(pin.id) > kTick) guards_.check(pin.id);
+    }
+  }
 }
 
 void Origin::record_unfit_pins() {
