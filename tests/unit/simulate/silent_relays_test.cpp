@@ -1,0 +1,86 @@
+#include <gtest/gtest.h>
+
+#include "client/introducer.h"
+#include "crypto/address.h"
+#include "director.h"
+#include "running.h"
+
+namespace lh::sim {
+namespace {
+
+constexpr std::string_view kNetwork = R"(
+duration_s = 300
+warm_up_s = 30
+lead_in_s = 0
+[[machines]]
+name = "authority"
+authorities = 1
+[[machines]]
+name = "relays"
+count = 24
+relays = 24
+[[machines]]
+name = "client"
+)";
+
+// A client's origin, among relays that each have a machine.
+struct SilentRelays : testing::Test {
+  SilentRelays() {
+    launch<Origin>(client, {.network = cast.network});
+    run_for(30s);
+  }
+
+  // Once the network is open, or the director would give it a program.
+  Member& add_client() {
+    cast.fabric.run_until(cast.zero);
+    return cast.add(*cast.machines[2][0], 2, Role::kClient);
+  }
+  void run_for(Duration span) { cast.fabric.run_until(cast.fabric.now() + span); }
+  Origin& origin() const { return inside<Origin>(client); }
+  Machine& machine_of(const NodeId& relay) {
+    const auto id = [](const Member& member) { return member.history.id; };
+    return std::ranges::find(cast.members, relay, id)->node.machine;
+  }
+
+  Cast cast{Scenario::parse(std::string(kNetwork), "network"), 1};
+  Director director{cast, false};
+  Member& client = add_client();
+};
+
+TEST_F(SilentRelays, AnIdleClientFindsOutThatAMarkedGuardIsDead) {
+  const NodeId guard = origin().pins().guards_of(Colour::kAmber).pins.front().id;
+  bool given_up = false;
+  client.node.on_log = [&](log::Level /*level*/, std::string_view line) {
+    given_up |= line == "a guard does not answer";
+  };
+  machine_of(guard).cut();
+  run_for(30s);
+  client.node.on_log = nullptr;
+  EXPECT_TRUE(given_up);
+}
+
+TEST_F(SilentRelays, AnAttemptSoonSaysThatItsRendezvousPointIsOverdue) {
+  NodeId point;
+  for (const RelayInfo& relay : origin().roster()->relays()) {
+    if (relay.relay_class == RelayClass::kPinnable) continue;
+    point = relay.id;
+    machine_of(relay.id).cut();
+  }
+  std::optional<Introducer> attempt;
+  bool overdue = false;
+  client.process->defer([&] {
+    Introducer& begun = attempt.emplace(
+        origin(), origin().workers(),
+        Introducer::Request{
+            .service = IdentityKey(Secret::generate()).public_key(),
+            .point = {.relay = point, .key = DhKey(Secret::generate()).public_key()}});
+    begun.on_rendezvous_overdue = [&] { overdue = true; };
+  });
+  run_for(1s);
+  EXPECT_TRUE(overdue);
+  const Acting acting(client.node);
+  attempt.reset();
+}
+
+}  // namespace
+}  // namespace lh::sim
