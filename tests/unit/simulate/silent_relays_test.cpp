@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <nlohmann/json.hpp>
+
 #include "client/introducer.h"
 #include "crypto/address.h"
 #include "director.h"
@@ -57,6 +59,13 @@ TEST_F(SilentRelays, AnIdleClientFindsOutThatAMarkedGuardIsDead) {
   run_for(30s);
   client.node.on_log = nullptr;
   EXPECT_TRUE(given_up);
+}
+
+// Its relays have yet to dial each other, and it has built only its first stems.
+TEST_F(SilentRelays, ANewClientDoesNotExpectADialOnEveryLink) {
+  const Acting acting(client.node);
+  // Links take 50 ms. A dial to the middle makes that 88 ms, and one to the vanguard too 106 ms.
+  EXPECT_LT(origin().status()["link_round_trip_s"], 0.095);
 }
 
 TEST_F(SilentRelays, AnAttemptSoonSaysThatItsRendezvousPointIsOverdue) {
