@@ -283,7 +283,8 @@ void Origin::check_marked_guards() {
   for (const Colour colour : kColours) {
     for (const auto& pin : guards_.pinned(colour).pins) {
       const RelayInfo* guard = guards_.find(pin.id);
-      if (guard != nullptr && !guard->up() && links_.quiet_for(pin.id) > kTick) guards_.check(pin.id);
+      if (guard != nullptr && !guard->up() && links_.quiet_for(pin.id) > kTick)
+        guards_.check(pin.id);
     }
   }
 }

@@ -236,10 +236,11 @@ struct Host {
     for (int i = 0; i < services; ++i) {
       const IdentityKey key(scene.random.draw<Secret>());
       publishers
-          .emplace_back(pool, Publisher::Options{.service = key.public_key(),
- .delegation = [key](Period at) { return delegate(key, at, 4h); },
- .courier = [&scene] { return scene.courier(scene.service); },
- .online = [this] { return online; }})
+          .emplace_back(pool, Publisher::Options{
+                                  .service = key.public_key(),
+                                  .delegation = [key](Period at) { return delegate(key, at, 4h); },
+                                  .courier = [&scene] { return scene.courier(scene.service); },
+                                  .online = [this] { return online; }})
           .set_contents({});
     }
   }
@@ -277,9 +278,8 @@ TEST(Publisher, SendsNoDescriptorAgainAfterItsOwnOutage) {
   ASSERT_EQ(host.publishers.front().status().trouble, "");
   scene.sent.clear();
   host.online = false;
-  const auto usual = std::exchange(scene.fate, [](const auto& /*message*/) {
-    return World::Fate{.request_lost = true};
-  });
+  const auto usual = std::exchange(
+      scene.fate, [](const auto& /*message*/) { return World::Fate{.request_lost = true}; });
   scene.run(40s);
   host.online = true;
   scene.fate = usual;
