@@ -18,6 +18,7 @@ and what went wrong. Today's figures are under `docs/`.
 | [forks](forks.md) | Agreeing with pinned hops once, and why not datagrams |
 | [ride](ride.md) | The hello in the lookup, and what a seat could do with it |
 | [key-blinding](key-blinding.md) | A new key for each period, and identities kept offline |
+| [taking-keys-back](taking-keys-back.md) | Superseding stolen signing keys with no mark on a certificate, and bounding what visitors remember |
 | [puzzle](puzzle.md) | The proof of work: its memory, its stamp and its effort |
 
 ## Links and circuits

@@ -9,7 +9,7 @@ int main(int argc, char** argv) {
       lh::with_access_options(lh::serve_command()),
       lh::service_add_command(), lh::service_remove_command(), lh::service_list_command(),
       lh::service_allow_command(), lh::service_revoke_command(),
-      lh::service_key_command(), lh::service_sign_command(),
+      lh::service_key_command(), lh::service_sign_command(), lh::service_retire_command(),
       lh::with_access_options(lh::share_command()), lh::with_access_options(lh::receive_command()),
       lh::browse_command(),
       lh::with_access_options(lh::client_command()),

@@ -12,6 +12,7 @@ Command service_allow_command();
 Command service_revoke_command();
 Command service_key_command();
 Command service_sign_command();
+Command service_retire_command();
 Command share_command();
 Command receive_command();
 Command client_command();

@@ -1,4 +1,4 @@
-// `service ...`: the commands that change a running host, and those that make its keys.
+// `service ...`: the commands that change a running host.
 #include <fmt/core.h>
 
 #include <csignal>
@@ -9,11 +9,7 @@
 #include "cli/commands.h"
 #include "cli/request_command.h"
 #include "control/ask.h"
-#include "crypto/address.h"
-#include "crypto/key_file.h"
 #include "daemon/serve_config.h"
-#include "roster/network_file.h"
-#include "runtime/folder_owner.h"
 #include "runtime/system_loop.h"
 #include "service/identity.h"
 
@@ -22,12 +18,6 @@ namespace {
 
 Option name_operand() { return operand("name", "NAME", "The service"); }
 Option client_operand() { return operand("client", "CLIENT", "Your name for the client"); }
-
-Secret require_key(const Path& file) {
-  const auto seed = load_key(file, kServiceKeyKind);
-  if (!seed) throw UsageError(fmt::format("there is no key at {}", file.string()));
-  return *seed;
-}
 
 // A command whose operands are the fields of its request.
 Command request_command(const std::string& verb, std::string summary, const std::string& example,
@@ -56,7 +46,7 @@ Json add_request(const Arguments& arguments) {
                                          : std::get<Endpoint>(port.backend).to_string();
   }
   if (const Setting* key = arguments.find("key"))
-    request["key"] = to_hex(require_key(key->path()).bytes);
+    request["key"] = to_hex(require_service_key(key->path()).bytes);
   return request;
 }
 
@@ -105,34 +95,6 @@ std::string describe_revocation(const Json& answer) {
   return lines;
 }
 
-int make_key(const Arguments& arguments) {
-  const Path state = arguments["state"].path();
-  const std::string name = read_name(arguments["name"]);
-  // A new key beside these would be a new address.
-  if (const auto signing = SigningKeys::load(service_file(state, name, ".signing"))) {
-    print_line(format_address(signing->service));
-    return 0;
-  }
-  write_as_owner_of(state);
-  make_private_folder(state);
-  refuse_other_spellings(state, {name});
-  print_line(format_address(Identity::create(state, {.name = name}).key()));
-  return 0;
-}
-
-int sign(const Arguments& arguments) {
-  const std::string name = read_name(arguments["name"]);
-  const IdentityKey identity(require_key(service_file(arguments["state"].path(), name)));
-  const auto network = NetworkFile::load(arguments["network"].path());
-  const auto now = std::chrono::floor<WallTime::duration>(std::chrono::system_clock::now());
-  const auto keys =
-      SigningKeys::make(identity, network.parameters.period, now, arguments["for"].duration());
-  keys.save(arguments["out"].path());
-  print_line(fmt::format("{} can be served from {} until {}", name, format_utc(keys.start()),
-                         format_utc(keys.end())));
-  return 0;
-}
-
 }  // namespace
 
 Command service_add_command() {
@@ -176,27 +138,6 @@ Command service_revoke_command() {
   return request_command("revoke",
                          "Shut a client out on every host of a service, and end its streams.",
                          " ssh alice", {name_operand(), client_operand()}, describe_revocation);
-}
-
-Command service_key_command() {
-  return {.name = "service key",
-          .summary = "Make a service's identity key if need be, and print its address.",
-          .example = "lanternhouse service key --state /media/vault tips",
-          .options = {name_operand(), state_option("host")},
-          .run = make_key};
-}
-
-Command service_sign_command() {
-  return {.name = "service sign",
-          .summary = "Make signing keys for a host, so that the identity key can stay offline.",
-          .example = "lanternhouse service sign --state /media/vault tips --out tips.signing",
-          .options = {name_operand(),
-                      {"for", "TIME", "How long they last", Option::kValue, "180d"},
-                      {"out", "FILE", "A new file, to copy to the host as STATE/keys/NAME.signing",
-                       Option::kValue, "", true},
-                      state_option("host"),
-                      network_option()},
-          .run = sign};
 }
 
 }  // namespace lh

@@ -36,7 +36,7 @@ class Call {
   friend class Calls;
   Call(Scheduler& scheduler, const Destination& destination);
   void fail(const Failure& failure);
-  bool unserved() const { return !stream_ && !asking_; }
+  bool unserved() const { return !stream_ && !asking_ && !held_; }
 
   Destination destination_;
   Time made_;
@@ -44,6 +44,8 @@ class Call {
   std::optional<wire::StreamId> stream_;
   // It waits for the host's promise.
   bool asking_ = false;
+  // What is to be done with it once the host's keys are confirmed.
+  Task held_;
   // A backend may have it, so it can go to no other session.
   bool committed_ = false;
   std::size_t sent_early_ = 0;

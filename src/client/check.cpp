@@ -34,6 +34,10 @@ void Check::finish(const std::optional<Failure>& failure) {
   tunnel_.reset();
   const Visit::Progress& progress = visit_->progress();
   Report report{.attempts = progress.attempts, .failure = failure};
+  if (progress.met) {
+    report.instance = visit_->instance();
+    report.descriptor = visit_->descriptor();
+  }
   const std::array<std::pair<std::string_view, std::optional<Duration>>, 4> ends{
       {{"lookup", progress.found},
        {"introduce", progress.introduced},

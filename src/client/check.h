@@ -19,6 +19,9 @@ class Check {
     int attempts = 0;
     std::optional<Failure> failure;
     std::string_view failed_step;
+    // Of the host that was met.
+    InstanceId instance;
+    std::optional<Fetched> descriptor;
   };
 
   Check(Visits& visits, const ServiceKey& service, std::optional<std::uint16_t> port);

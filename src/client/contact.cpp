@@ -17,17 +17,35 @@ constexpr Duration kTrustedFor = 10s;
 constexpr Duration kFirstSearchGap = 5s;
 constexpr Duration kLongestSearchGap = 5min;
 
+KeyWatch::Network directories_of(Visits& visits, const Visitor& visitor) {
+  return {.port = std::bind_front(&Visits::port_for_lookups, &visits, visitor),
+          .present =
+              [&visits] {
+                const RosterView& view = visits.origin().roster();
+                return view->calendar().period_at(view.now());
+              },
+          .has_expired = [&visits](const Fetched& it) { return !visits.unexpired(&it); }};
+}
+
 }  // namespace
 
 Contact::Contact(Visits& visits, const Visitor& visitor)
-    : visits_(visits), visitor_(visitor), retry_(visits.origin().loop()) {}
+    : visits_(visits),
+      visitor_(visitor),
+      keys_(visits.origin().loop(), visits.origin().random(), directories_of(visits, visitor)),
+      retry_(visits.origin().loop()) {
+  keys_.in_use = [this] { return !calls_.empty() || streams() > 0; };
+  keys_.on_change = [this] {
+    if (!calls_.empty() || keys_.superseded()) settle_soon();
+  };
+}
 
 Contact::~Contact() {
   for (Call* call : calls_) call->contact_ = nullptr;
 }
 
 bool Contact::takes_calls() const {
-  if (over_ || (tunnel_ && !tunnel_->accepts_streams())) return false;
+  if (over_ || keys_.superseded() || (tunnel_ && !tunnel_->accepts_streams())) return false;
   if (resuming_ && has_others_) return false;
   const auto has_no_stream = [](const Call* call) { return !call->stream_; };
   return streams() + std::ranges::count_if(calls_, has_no_stream) < kMostClientStreams;
@@ -37,14 +55,17 @@ void Contact::add(Call& call) {
   call.contact_ = this;
   calls_.push_back(&call);
   ++calls_taken_;
+  keys_.wake();
   if (tunnel_) return settle_soon();
   if (visit_) return;
   first_ = &call;
   early_ = std::make_shared<EarlyData>(visits_.origin().loop(), [this] {
-    return first_ != nullptr && first_->early_bytes ? first_->early_bytes() : Bytes();
+    const bool may_leave = first_ != nullptr && first_->early_bytes && keys_.confirmed();
+    return may_leave ? first_->early_bytes() : Bytes();
   });
   visit_ =
       visits_.start(call.destination_, std::nullopt, early_, std::nullopt, {.last = call.left_});
+  visit_->on_cached = [this](const Fetched& cached) { keys_.follow(cached, std::nullopt); };
   visit_->on_met = [this](Meeting& meeting) { met(meeting); };
   visit_->on_failed = [this](const Failure& failure) {
     over_ = true;
@@ -58,6 +79,7 @@ void Contact::add(Call& call) {
 void Contact::remove(Call& call) {
   if (const auto stream = std::exchange(call.stream_, std::nullopt)) tunnel_->reset(*stream);
   call.contact_ = nullptr;
+  call.held_ = nullptr;
   if (first_ == &call) first_ = nullptr;
   if (std::exchange(call.asking_, false))
     std::ranges::find(asking_, &call, &Question::call)->call = nullptr;
@@ -84,6 +106,7 @@ void Contact::met(Meeting& meeting) {
   instance_ = visit_->instance();
   home_ = *visit_->descriptor();
   note_instances(home_);
+  keys_.follow(home_, instance_);
   tunnel_ = visits_.open_session(visitor_.service, meeting);
   tunnel_->on_idle = [this] {
     second_visit_.reset();
@@ -157,6 +180,7 @@ void Contact::resume() {
   visit_ = visits_.start({visitor_}, tunnel_->ticket(), nullptr, way_back(), {.only = instance_});
   visit_->on_newer = [this](const Fetched& descriptor) {
     note_instances(descriptor);
+    keys_.consider(descriptor);
     settle_soon();
   };
   visit_->on_met = [this](Meeting& meeting) {
@@ -204,6 +228,7 @@ void Contact::settle_soon() {
 // Calls come and go inside callbacks, so all that follows from that is done here, afterwards.
 void Contact::settle() {
   settling_ = false;
+  if (keys_.superseded() && !over_) leave_superseded();
   while (over_ && !calls_.empty()) strand(*calls_.front());
   if (over_) return on_over();
   if (!tunnel_) {
@@ -216,11 +241,24 @@ void Contact::settle() {
        (call = std::ranges::find(calls_, false, &Call::committed_)) != calls_.end();) {
     strand(**call);
   }
+  const auto is_held = [](const Call* call) { return call->held_ != nullptr; };
+  for (auto call = calls_.end();
+       keys_.confirmed() && (call = std::ranges::find_if(calls_, is_held)) != calls_.end();) {
+    std::exchange((*call)->held_, nullptr)();
+  }
   for (auto call = calls_.end();
        (call = std::ranges::find_if(calls_, &Call::unserved)) != calls_.end();) {
     serve(**call);
   }
   if (calls_.empty() && tunnel_->idle()) on_idle();
+}
+
+// A call goes on to the new host, unless some of its bytes have left for the old one.
+void Contact::leave_superseded() {
+  over_ = true;
+  for (Call* call : calls_)
+    call->committed_ =
+        call->sent_early_ > 0 || (call == first_ && early_ && !early_->sent().empty());
 }
 
 void Contact::serve(Call& call) {
@@ -230,7 +268,13 @@ void Contact::serve(Call& call) {
   const bool fresh = now() - heard_ < kTrustedFor;
   const bool trusted =
       !resuming_ && !shares_ && (fresh || (call.retries_by_itself && !has_others_));
-  const Bytes request = trusted && call.early_bytes ? call.early_bytes() : Bytes();
+  // A lookup takes less time than an Open without the request would.
+  if (trusted && call.retries_by_itself && !keys_.confirmed()) {
+    call.held_ = [this, &call] { serve(call); };
+    return;
+  }
+  const Bytes request =
+      trusted && keys_.confirmed() && call.early_bytes ? call.early_bytes() : Bytes();
   if (!request.empty()) return open(call, request);
   if (has_others_) {
     only_asking_ = only_asking_ || tunnel_->idle();
@@ -284,6 +328,13 @@ void Contact::opened(Call& call, OpenOutcome outcome) {
 }
 
 void Contact::confirm(Call& call) {
+  if (!keys_.confirmed()) {
+    call.committed_ = call.stream_.has_value();
+    call.held_ = [this, &call] {
+      call.stream_ || tunnel_->accepts_streams() ? confirm(call) : strand(call);
+    };
+    return;
+  }
   Call* const waiting = &call;
   call.deadline_.stop();
   call.on_open();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/call.h"
+#include "client/key_watch.h"
 #include "client/leases.h"
 #include "client/visits.h"
 
@@ -59,6 +60,7 @@ class Contact {
   void seek_second_circuit();
   void settle_soon();
   void settle();
+  void leave_superseded();
   void serve(Call& call);
   void ask(Call* call, std::uint16_t port);
   void answered(bool promised);
@@ -102,6 +104,7 @@ class Contact {
   bool resuming_ = false;
   bool over_ = false;
   bool settling_ = false;
+  KeyWatch keys_;
   Timer retry_;
   Lifetime lifetime_;
 };

@@ -92,6 +92,7 @@ Verdict verdict(const Evidence& evidence, Time now) {
   const Duration limit = std::max(kErrorAfter, kPatiencesBeforeError * evidence.patience);
 
   if (evidence.too_old) return after(0s, Fault::kUpgrade, asked);
+  if (evidence.retired) return after(0s, Fault::kRetired, now);
   if (evidence.refusal && evidence.deserted()) return after(0s, *evidence.refusal, asked);
   if (!evidence.points && lookup && lookup->outcome != Outcome::kNoQuorum) {
     const auto& why = evidence.unreadable;

@@ -66,8 +66,10 @@ struct Evidence {
   std::optional<Lookup> last_lookup;
   // When one seat was last asked for anything newer.
   Time last_poll{};
-  // Of the newest descriptor: why it cannot be read, or else one for each point that it lists.
+  // Of the newest descriptor: why it cannot be read, whether it ends the address, or else one for
+  // each point that it lists.
   std::optional<Unreadable> unreadable;
+  bool retired = false;
   std::optional<std::vector<PointEvidence>> points;
 
   // When the host last gave a sign of life through a point.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/backoff.h"
+#include "crypto/address.h"
 #include "directory/instances.h"
 
 namespace lh {
@@ -94,6 +95,7 @@ void Visit::begin() {
   const auto cached = port_->cached();
   if (!cached) ride();
   if (!cached || instances_in(*cached).empty()) return look_up(cached.has_value());
+  on_cached(*cached);
   adopt(*cached);
   if (is_shared(*cached->contents()) && random_.below(kReturnsForEachPoll) == 0) poll();
 }
@@ -200,6 +202,8 @@ Points::Tiers Visit::instances_in(const Fetched& descriptor) const {
 }
 
 void Visit::adopt(const Fetched& descriptor) {
+  // A ride that has boarded would still accept a greeting under the earlier key.
+  if (descriptor_ && descriptor_->signer != descriptor.signer) ride_.reset();
   const bool first = !std::exchange(descriptor_, descriptor);
   if (descriptor.contents() != nullptr && !progress_.found) progress_.found = elapsed();
   const bool any_new = points_.replace(instances_in(descriptor), aim_.last, random_);
@@ -435,6 +439,7 @@ void Visit::note_busy(const ListedPoint& point, Duration retry_after) {
 const Evidence& Visit::evidence() {
   const auto* why = descriptor_ ? std::get_if<Unreadable>(&descriptor_->reading) : nullptr;
   evidence_.unreadable = why != nullptr ? std::optional(*why) : std::nullopt;
+  evidence_.retired = descriptor_ && why == nullptr && descriptor_->contents()->retirement;
   evidence_.points =
       descriptor_ && why == nullptr ? std::optional(points_.evidence()) : std::nullopt;
   // Those that are leaving are not tried, and have said as much as their points would.
@@ -480,6 +485,10 @@ Failure Visit::failure_of(Fault fault) {
   if (fault == Fault::kBusy) failure = busy_failure(random_, busy_.value_or(0s));
   failure.trouble = port_->trouble();
   if (fault == Fault::kTimeout && evidence_.deserted()) failure.detail = kDesertedDetail;
+  if (fault == Fault::kRetired) {
+    const auto& moved_to = descriptor_->contents()->retirement->moved_to;
+    if (moved_to) failure.moved_to = format_address(*moved_to);
+  }
   return failure;
 }
 

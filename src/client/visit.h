@@ -77,6 +77,8 @@ class Visit {
   Callback<Meeting&> on_met;
   // kRefused means that the service does not know the session that was to be resumed.
   Callback<const Failure&> on_failed;
+  // It begins by this descriptor, which no directory has confirmed. It must not destroy the visit.
+  Callback<const Fetched&> on_cached;
   // A lookup has found this, which is newer than the one in use. It must not destroy the visit.
   Callback<const Fetched&> on_newer;
 

@@ -54,6 +54,11 @@ class Visits::Port final : public VisitPort {
     };
   }
 
+  void use_for_lookups(std::optional<Period> period) {
+    under_way_ = true;
+    period_ = period;
+  }
+
   bool ready() override {
     if (!visits_.ready(visitor_.service)) visits_.origin_.hurry(colour());
     return visits_.ready(visitor_.service);
@@ -83,8 +88,8 @@ class Visits::Port final : public VisitPort {
       };
       return visits_.keys_->find(visitor_.service, lifetime_.guard(found));
     }
-    // A session that resumes is work under way, which newer visits must not bury.
-    if (request_.resume) {
+    // Newer visits must not bury work that is under way.
+    if (under_way_) {
       return ticket_.enter(Loop::kResumes, Intake::Ticket::Place::kLast, std::move(begin));
     }
     ticket_.enter(Loop::kVisits, Intake::Ticket::Place::kFirst,
@@ -116,17 +121,18 @@ class Visits::Port final : public VisitPort {
     lookup_ = visits_.look_up({.service = visitor_.service,
                                .purpose = purpose,
                                .client_key = request_.client_key,
-                               .first = std::exchange(first_, std::nullopt)},
+                               .first = std::exchange(first_, std::nullopt),
+                               .period = period_},
                               std::bind_front(&VisitCircuits::lookup_stem, request_.circuits),
                               std::move(passenger_));
     lookup_->on_hint = [this, on_hint = std::move(on_hint)](const Fetched& hint) {
       remember(hint);
-      on_hint(hint);
+      on_hint(unless_superseded(hint));
     };
     lookup_->on_done = [this, on_done = std::move(on_done)](const LookupResult& result) {
       // What was cached may never have been acknowledged, or be of a period that has not begun.
       if (result.outcome == LookupResult::Outcome::kFound && !result.later_unknown) {
-        visits_.descriptors_.put(visitor_, result.found);
+        visits_.descriptors_.put(visitor_, unless_superseded(result.found));
       }
       on_done(result.later_unknown ? LookupResult::Outcome::kNoQuorum : result.outcome);
     };
@@ -162,6 +168,12 @@ class Visits::Port final : public VisitPort {
     return visits_.unexpired(visits_.descriptors_.find(visitor_));
   }
 
+  // Nothing leads back to signing keys that are known to be superseded, not even a quorum.
+  Fetched unless_superseded(const Fetched& found) {
+    const auto known = remembered();
+    return known && known->supersedes(found) ? *known : found;
+  }
+
   // The same revision replaces itself, since a key that reads it may have been added.
   void remember(const Fetched& hint) {
     const auto known = remembered();
@@ -172,6 +184,8 @@ class Visits::Port final : public VisitPort {
   Visitor visitor_;
   std::optional<Fetched> home_;
   Introducer::Request request_;
+  bool under_way_ = request_.resume.has_value();
+  std::optional<Period> period_;
   Intake::Ticket ticket_;
   VisitAdmission admission_;
   // From `ride` to the lookup that follows.
@@ -195,6 +209,14 @@ std::unique_ptr<Visit> Visits::start(const Destination& destination,
       std::make_unique<Port>(*this, destination, resume, std::move(early), std::move(home),
                              aim.last.has_value()),
       aim);
+}
+
+std::unique_ptr<VisitPort> Visits::port_for_lookups(const Visitor& visitor,
+                                                    std::optional<Period> period) {
+  auto port = std::make_unique<Port>(*this, Destination{visitor}, std::nullopt, nullptr,
+                                     std::nullopt, true);
+  port->use_for_lookups(period);
+  return port;
 }
 
 // A service that breaks its session again and again, or sends a call from one instance to the next,

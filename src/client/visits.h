@@ -26,6 +26,9 @@ class Visits {
                                const std::optional<wire::Ticket>& resume = std::nullopt,
                                std::shared_ptr<EarlyData> early = nullptr,
                                std::optional<Fetched> home = std::nullopt, Visit::Aim aim = {});
+  // For the lookups of a session or visit that is under way: in that period, or else the present
+  // one.
+  std::unique_ptr<VisitPort> port_for_lookups(const Visitor& visitor, std::optional<Period> period);
   std::unique_ptr<ClientTunnel> open_session(const ServiceKey& service, Meeting& meeting);
   // On a stem of its own. The patience is filled in here.
   std::unique_ptr<Lookup> look_up(Lookup::Request request, Origin::StemSource stems = {},

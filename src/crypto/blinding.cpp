@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "crypto/hash.h"
+#include "crypto/key_generation.h"
 #include "crypto/scalar_key.h"
 
 namespace lh {
@@ -29,7 +30,32 @@ ByteArray<40> signed_part(const Certificate& certificate) {
   return part;
 }
 
+// Generation 0's key is the first one drawn, and so sets the period's offset. For any other, keys
+// are drawn until one shows the right value.
+DescriptorKey signer_for(const IdentityKey& identity, const ed25519::Factor& blinding,
+                         const KeyGeneration& generation) {
+  DescriptorKey signer(derive(identity.seed(), "descriptor signing key", {blinding}));
+  if (generation.number == 0) return signer;
+  const unsigned wanted =
+      (generation_of(signer.public_key()).value + generation.number) % BlindedGeneration::kCycle;
+  for (std::uint64_t draw = 0;; ++draw) {
+    signer = DescriptorKey(
+        derive(identity.seed(), "later descriptor signing key",
+               {blinding, big_endian(generation.number), generation.salt, big_endian(draw)}));
+    if (generation_of(signer.public_key()).value == wanted) return signer;
+  }
+}
+
 }  // namespace
+
+std::strong_ordering BlindedGeneration::operator<=>(const BlindedGeneration& other) const {
+  const unsigned apart = std::max(value, other.value) - std::min(value, other.value);
+  return apart <= kMostApart ? value <=> other.value : other.value <=> value;
+}
+
+BlindedGeneration generation_of(const PublicKey<DescriptorRole>& signer) {
+  return {static_cast<std::uint8_t>(signer.bytes[0] % BlindedGeneration::kCycle)};
+}
 
 std::optional<BlindedKey> blind(const ServiceKey& service, Period period,
                                 std::chrono::seconds period_length) {
@@ -50,9 +76,14 @@ bool Delegation::belongs_to(const ServiceKey& service, std::chrono::seconds peri
 
 Delegation delegate(const IdentityKey& identity, Period period,
                     std::chrono::seconds period_length) {
+  return delegate(identity, period, period_length, {});
+}
+
+Delegation delegate(const IdentityKey& identity, Period period, std::chrono::seconds period_length,
+                    const KeyGeneration& generation) {
   const ed25519::Factor blinding = factor(identity.public_key(), period, period_length);
   const ed25519::ScalarKey blinded = ed25519::ScalarKey(identity.seed()).multiplied(blinding);
-  const DescriptorKey signer(derive(identity.seed(), "descriptor signing key", {blinding}));
+  const DescriptorKey signer = signer_for(identity, blinding, generation);
   Certificate certificate{{blinded.public_key()}, period, signer.public_key()};
   certificate.signature = blinded.sign(hash(kCertificateLabel, {signed_part(certificate)}).bytes);
   return {signer.seed(), certificate};

@@ -183,10 +183,11 @@ void HostControl::list(const Reply& reply) {
   for (const std::string& name : host_.names()) {
     const Service& service = host_.require(name);
     const char* kind = added_.contains(name) ? "added" : "configured";
-    services.push_back({{"name", name},
-                        {"address", format_address(service.key())},
-                        {"kind", is_ephemeral(name) ? "ephemeral" : kind},
-                        {"reachable", !service.trouble()}});
+    services.push_back(
+        {{"name", name},
+         {"address", format_address(service.key())},
+         {"kind", is_ephemeral(name) ? "ephemeral" : kind},
+         {"reachable", !service.trouble() && !service.identity().terms().retirement}});
   }
   reply.send({{"services", services}});
 }

@@ -11,6 +11,7 @@
 #include "crypto/key_file.h"
 #include "daemon/serve_config.h"
 #include "door/borrowed_numbers.h"
+#include "wire/codec.h"
 
 namespace lh {
 namespace {
@@ -28,6 +29,11 @@ Json report_json(const Check::Report& report) {
   }
   if (!report.failure) answer["seconds"] = rounded_seconds(total);
   answer["attempts"] = report.attempts;
+  if (report.descriptor) {
+    answer["instance"] = to_hex(wire::encode(report.instance));
+    answer["period"] = static_cast<std::uint64_t>(report.descriptor->period);
+    answer["signer"] = to_hex(report.descriptor->signer.bytes);
+  }
   return answer;
 }
 

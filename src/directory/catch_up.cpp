@@ -122,7 +122,8 @@ std::optional<std::vector<Shelf::Item>> CatchUp::check(const NodeId& from,
     const wire::Precedence precedence = precedence_of(*descriptor);
     const Shelf::Held held = context_.shelf.find(seating_.arc, certificate.blinded);
     // Another peer's page has often brought it already, which saves the verification.
-    if (precedence <= to_beat(held) || bytes == held.descriptor) continue;
+    if (!held.descriptor.empty() && (precedence <= to_beat(held) || bytes == held.descriptor))
+      continue;
     const auto home = context_.rings.locate({certificate.period}, certificate.blinded);
     // Such as one that is left from a ring that was drawn again.
     if (!home || home->arc != seating_.arc) continue;

@@ -8,6 +8,7 @@ namespace lh {
 namespace {
 
 constexpr std::string_view kSignatureLabel = "descriptor";
+constexpr std::string_view kRetirementLabel = "retirement";
 constexpr std::size_t kRevocationSize = 12;
 // The most that the count before a list takes here.
 constexpr std::size_t kCountSize = 2;
@@ -185,6 +186,11 @@ std::optional<Bytes> pad_body(const Body& body, const wire::Descriptor& unsealed
 
 }  // namespace
 
+wire::Retirement sign_retirement(const IdentityKey& identity,
+                                 const std::optional<ServiceKey>& moved_to) {
+  return {moved_to, identity.sign(kRetirementLabel, wire::encode(moved_to))};
+}
+
 Bytes seal_descriptor(const ServiceKey& service, const Delegation& delegation, Revision revision,
                       const DescriptorContents& contents, const Readers& readers, Random& random) {
   const Instances instances =
@@ -193,7 +199,9 @@ Bytes seal_descriptor(const ServiceKey& service, const Delegation& delegation, R
   const Secret key = body_key(service, descriptor);
   const auto body_in = [&](const Shape& shape) {
     Body body{instances};
-    if (readers) {
+    if (contents.retirement) {
+      body.instances = *contents.retirement;
+    } else if (readers) {
       body.instances = lock(instances, contents.revocations, *readers, shape, key,
                             host_reader(delegation), random);
     }
@@ -237,6 +245,12 @@ Reading read_descriptor(const wire::Descriptor& descriptor, const ServiceKey& se
   auto body = open_body(descriptor, key);
   if (!body) return Unreadable::kBadDescriptor;
   if (!body->extensions.understood()) return Unreadable::kTooNew;
+  if (const auto* retirement = std::get_if<wire::Retirement>(&body->instances)) {
+    if (!verify(service, kRetirementLabel, wire::encode(retirement->moved_to),
+                retirement->signature))
+      return Unreadable::kBadDescriptor;
+    return DescriptorContents{.retirement = *retirement};
+  }
   auto* open = std::get_if<Instances>(&body->instances);
   Reading reading = open != nullptr ? DescriptorContents{std::move(*open)}
                                     : unlock(std::get<Locked>(body->instances), key, client);

@@ -33,13 +33,18 @@ struct DescriptorContents {
   // Of a private service, and only its hosts can read them. The last are left out if they do not
   // fit. A large descriptor has room for at least wire::kRevocationsInKnock.
   std::vector<wire::Revocation> revocations;
-  LH_FIELDS(instances, revocations)
+  // If set, it is all that the descriptor says, and anyone with the address can read it.
+  std::optional<wire::Retirement> retirement;
+  LH_FIELDS(instances, revocations, retirement)
   bool operator==(const DescriptorContents&) const = default;
 };
 
 // Who may read a descriptor: anyone with the address, or only these (at most
 // kMostAuthorisedClients; with none, nobody).
 using Readers = std::optional<std::vector<DhPublic>>;
+
+wire::Retirement sign_retirement(const IdentityKey& identity,
+                                 const std::optional<ServiceKey>& moved_to);
 
 // Each call gives other bytes.
 Bytes seal_descriptor(const ServiceKey& service, const Delegation& delegation, Revision revision,

@@ -108,7 +108,8 @@ void Lookup::step() {
   for (std::size_t stepped = 0, pass = 0; pass < 2; ++pass, stepped = parts_.size()) {
     // Each time, since a new roster can move network time on by several periods.
     retire();
-    for (const Period period : context_.rings.view().periods()) cover(period);
+    const auto& only = context_.request.period;
+    for (const Period period : only ? std::vector{*only} : rings_.view().periods()) cover(period);
     heed_directories();
     if (supposed_) cover(*supposed_);
     if (parts_.size() == stepped) break;
@@ -124,7 +125,7 @@ void Lookup::step() {
   const Fetched* newest = hinted_ ? &*hinted_ : nullptr;
   const Fetched* const last = newest;
   for (const Part& part : parts_) {
-    const Fetched* hint = part.search->hint();
+    const Fetched* hint = part.search->hint_is_ripe() ? part.search->hint() : nullptr;
     if (hint != nullptr && (newest == nullptr || hint->newer_than(*newest))) newest = hint;
   }
   // Of twins, the first that was seen need not be the one that was acknowledged.

@@ -166,7 +166,8 @@ void Publisher::send(Period period, Volume& volume, Bytes descriptor) {
 }
 
 void Publisher::meet(Period period, Volume& volume, const wire::Descriptor& rival) {
-  // Only a stolen signing key could have used up the numbers, and nothing can beat it.
+  if (options_.superseded_by(rival.certificate)) return;
+  // Only a stolen signing key could have used up the numbers, and only later keys can beat it.
   if (rival.revision > std::numeric_limits<Revision>::max() / 2) return;
   const bool suffices = options_.merge(rival) && !volume.must_seal;
   const bool is_lower = rival.revision < volume.revision;

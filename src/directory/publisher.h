@@ -20,6 +20,9 @@ class Publisher {
     std::function<std::unique_ptr<Courier>()> courier;
     // While it says no, no new revision is made; it is asked again shortly.
     std::function<bool()> may_revise = [] { return true; };
+    // Whether a directory's descriptor with this certificate shows that the host's signing keys
+    // have been superseded. If so it is not outbid. The handler must not call the publisher.
+    std::function<bool(const Certificate&)> superseded_by = [](const auto&) { return false; };
     // A directory holds this valid descriptor, and will not take ours. True if it says all that
     // ours would, and then it is kept published in place of ours. Otherwise it is outbid. The
     // handler may call `amend`, and nothing else.

@@ -18,6 +18,10 @@ constexpr Duration kWaitWithoutHedge = 6s;
 constexpr Duration kRosterPoll = 50ms;
 constexpr Duration kRosterWait = 8s;
 
+wire::Precedence precedence_of(const Fetched& fetched) {
+  return {generation_of(fetched.signer), fetched.revision};
+}
+
 }  // namespace
 
 Search::Search(SearchContext& context, Seating seating, const BlindedKey& key)
@@ -235,19 +239,19 @@ bool Search::consider(const wire::Shown& shown) {
   const auto descriptor =
       known ? parse_descriptor(bytes) : check_descriptor(bytes, key_, ring().period);
   if (!descriptor) return false;
-  if (floor() != nullptr && descriptor->revision < floor()->revision) {
+  const wire::Precedence precedence = precedence_of(*descriptor);
+  if (floor() != nullptr && precedence < precedence_of(*floor())) {
     shown_below_floor_ = true;
     return true;
   }
-  const wire::Precedence precedence = precedence_of(*descriptor);
-  if (precedence <= precedence_) return true;
-  precedence_ = precedence;
+  if (best_ && precedence <= precedence_of(*best_)) return true;
   const LookupRequest& request = context_.request;
   Fetched fetched{ring().period, descriptor->revision, digest,
                   context_.rings.calendar().expiry(ring().period),
                   read_descriptor(*descriptor, request.service, nullptr)};
   fetched.signer = descriptor->certificate.signer;
   fetched.announced = !ring().derived;
+  fetched.asked = started_;
   fetched.is_private = fetched.reading == Reading(Unreadable::kKeyMissing);
   if (fetched.is_private && request.client_key) {
     fetched.reading = read_descriptor(*descriptor, request.service, &*request.client_key);
@@ -269,6 +273,14 @@ bool Search::has_points() const {
 }
 
 const Fetched* Search::hint() const { return best_ ? &*best_ : nullptr; }
+
+bool Search::hint_is_ripe() const {
+  const auto answered = [](const Asked& asked) { return asked.standing.has_value(); };
+  const auto sure = [](const Asked& asked) { return asked.standing && asked.standing->sure; };
+  return result_ || !seating_.binding || std::ranges::any_of(asked_, sure) ||
+         std::cmp_greater_equal(std::ranges::count_if(asked_, answered), seating_.visit_quorum()) ||
+         context_.scheduler.now() >= started_ + 2 * context_.request.patience;
+}
 
 bool Search::period_over() const {
   return std::ranges::any_of(

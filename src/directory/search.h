@@ -20,12 +20,18 @@ struct Fetched {
   PublicKey<DescriptorRole> signer;
   // Not from a derived ring. A host moves to a late ring at once, and may count from 1 again there.
   bool announced = true;
+  // When the directories were asked for it.
+  Time asked{};
 
   // Null if it cannot be read.
   const DescriptorContents* contents() const { return std::get_if<DescriptorContents>(&reading); }
   bool newer_than(const Fetched& other) const {
-    return std::tie(period, announced, revision) >
-           std::tie(other.period, other.announced, other.revision);
+    return std::tuple(period, generation_of(signer), announced, revision) >
+           std::tuple(other.period, generation_of(other.signer), other.announced, other.revision);
+  }
+  // Whether it has later signing keys. Between two periods nobody can tell.
+  bool supersedes(const Fetched& other) const {
+    return period == other.period && generation_of(signer) > generation_of(other.signer);
   }
 };
 
@@ -71,6 +77,8 @@ struct LookupRequest {
     NodeId seat;
   };
   std::optional<First> first;
+  // If set, it looks as if this were the present period.
+  std::optional<Period> period;
   // How long an answer may take before more directories are asked: Origin::patience(4).
   Duration patience = 1s;
   // Origin::may_hedge. In an overload every lookup is slow or fails, and must not grow for that.
@@ -105,6 +113,9 @@ class Search {
   const std::optional<LookupResult>& result() const { return result_; }
   // Null until something no lower than the floor is found.
   const Fetched* hint() const;
+  // Whether to act on the hint yet. A seat that is catching up may show signing keys that have been
+  // superseded, so its word waits a while for that of one that is sure.
+  bool hint_is_ripe() const;
   // The seats have no quorum, or are very slow to give even a hint.
   bool desperate() const { return desperate_; }
   // A directory has said that the ring's period is over.
@@ -159,7 +170,6 @@ class Search {
   std::vector<Asked> asked_;
   // The one that takes precedence so far.
   std::optional<Fetched> best_;
-  wire::Precedence precedence_;
   bool shown_below_floor_ = false;
   // When it may next ask for a hedge.
   Time hedge_at_;

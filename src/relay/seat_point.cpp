@@ -49,12 +49,12 @@ class RidingHop final : public Hop {
 };
 
 // A public service's descriptor is small, and a large one leaves no room for an early key.
-std::optional<Revision> revision_of_small(ByteSpan directory_reply) {
+std::optional<wire::Precedence> precedence_of_small(ByteSpan directory_reply) {
   const auto reply = wire::decode<wire::DirectoryReply>(directory_reply);
   const auto* shown = reply ? std::get_if<wire::Shown>(&*reply) : nullptr;
   if (shown == nullptr || shown->descriptor.size() != kSmallDescriptor) return std::nullopt;
   const auto descriptor = parse_descriptor(shown->descriptor);
-  return descriptor ? std::optional(descriptor->revision) : std::nullopt;
+  return descriptor ? std::optional(precedence_of(*descriptor)) : std::nullopt;
 }
 
 }  // namespace
@@ -62,10 +62,11 @@ std::optional<Revision> revision_of_small(ByteSpan directory_reply) {
 void SeatPoint::enrol(const wire::RegisterAtSeat& registration, std::unique_ptr<Hop> host) {
   const Certificate& certificate = registration.certificate;
   const BlindedKey key = certificate.blinded;
-  const auto held = queues_.find(key);
+  const auto held = registrations_.find(key);
+  const wire::Precedence offered{generation_of(certificate.signer), registration.revision};
   // A host that does not yet know that it has been replaced must not push its successor out.
-  const bool has_place = held == queues_.end() ? queues_.size() < most_
-                                               : held->second->revision() <= registration.revision;
+  const bool has_place = held == registrations_.end() ? registrations_.size() < most_
+                                                      : held->second.precedence() <= offered;
   if (!has_place || registration.credit > wire::kMostCredit || !verify(certificate) ||
       !verify(certificate.signer, wire::kSeatRegistrationLabel, wire::seat_token(self_, key).bytes,
               registration.signature)) {
@@ -75,13 +76,13 @@ void SeatPoint::enrol(const wire::RegisterAtSeat& registration, std::unique_ptr<
   auto queue = std::make_unique<IntroQueue>(commons_, std::move(host), registration.credit,
                                             registration.revision);
   queue->on_over = [this, key] { drop(key); };
-  queues_.emplace(key, std::move(queue));
+  registrations_.emplace(key, Registration{offered.generation, std::move(queue)});
 }
 
 void SeatPoint::drop(BlindedKey key) {
-  const auto queue = queues_.extract(key);
-  if (!queue) return;
-  for (const auto& client : queue.mapped()->take_clients())
+  const auto held = registrations_.extract(key);
+  if (!held) return;
+  for (const auto& client : held.mapped().queue->take_clients())
     client->send(wire::encode<wire::IntroReply>(wire::IntroGone{}));
 }
 
@@ -101,16 +102,16 @@ void SeatPoint::take(wire::Ride ride, std::unique_ptr<Hop> client) {
 
 void SeatPoint::answer(const BlindedKey& key, Bytes shown, Bytes sealed,
                        std::unique_ptr<Hop> client) {
-  const auto revision = revision_of_small(shown);
-  const auto held = queues_.find(key);
+  const auto precedence = precedence_of_small(shown);
+  const auto held = registrations_.find(key);
   auto hop = std::make_unique<RidingHop>(commons_.scheduler, std::move(client), std::move(shown));
-  if (!revision || held == queues_.end() || held->second->revision() < revision ||
-      !held->second->is_free()) {
+  if (!precedence || held == registrations_.end() || held->second.precedence() < *precedence ||
+      !held->second.queue->is_free()) {
     ++declined_;
     return hop->send(wire::encode<wire::IntroReply>(wire::IntroGone{}));
   }
   ++passed_on_;
-  held->second->introduce({.sealed = std::move(sealed)}, std::move(hop));
+  held->second.queue->introduce({.sealed = std::move(sealed)}, std::move(hop));
 }
 
 }  // namespace lh

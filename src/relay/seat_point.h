@@ -2,6 +2,7 @@
 
 #include "base/hash_map.h"
 #include "relay/intro_queue.h"
+#include "wire/directory.h"
 
 namespace lh {
 
@@ -27,9 +28,15 @@ class SeatPoint {
     std::uint64_t passed_on = 0;
     std::uint64_t declined = 0;
   };
-  Counts counts() const { return {queues_.size(), passed_on_, declined_}; }
+  Counts counts() const { return {registrations_.size(), passed_on_, declined_}; }
 
  private:
+  struct Registration {
+    BlindedGeneration generation;
+    std::unique_ptr<IntroQueue> queue;
+    wire::Precedence precedence() const { return {generation, queue->revision().value_or(0)}; }
+  };
+
   void answer(const BlindedKey& key, Bytes shown, Bytes sealed, std::unique_ptr<Hop> client);
   void drop(BlindedKey key);
 
@@ -37,7 +44,7 @@ class SeatPoint {
   const NodeId self_;
   const Directory directory_;
   const std::size_t most_;
-  HashMap<BlindedKey, std::unique_ptr<IntroQueue>> queues_;
+  HashMap<BlindedKey, Registration> registrations_;
   // Clients whose lookups the directory has yet to answer.
   std::map<std::uint64_t, std::unique_ptr<Hop>> asking_;
   std::uint64_t next_serial_ = 0;

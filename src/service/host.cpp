@@ -166,6 +166,14 @@ void Host::check_key(const StoredService& found, const Service& running) const {
     throw UsageError(
         fmt::format("the key of service '{}' has gone from {}", name, (state_ / "keys").string()));
   }
+  const std::uint32_t generation = found.identity->terms().generation.number;
+  const std::uint32_t in_use = running.identity().terms().generation.number;
+  if (same && generation < in_use) {
+    throw UsageError(fmt::format(
+        "service '{}' has keys of generation {}, and those on disk are of generation {}; put the "
+        "newer ones back",
+        name, in_use, generation));
+  }
   const WallTime now = running.network_time();
   if (same && running.identity().can_sign_at(now) && !found.identity->can_sign_at(now)) {
     const SigningKeys& keys = *found.identity->signing_keys();
@@ -297,6 +305,12 @@ Service& Host::install(StoredService found) {
       stored ? guest_files_.at(name) : std::make_shared<Guests>(origin_.loop(), std::nullopt);
   entry.guests->adopt(std::move(found.guests).value_or(GuestList()));
   entry.guests->on_change = [this, &entry] { apply(entry, entry.service->identity()); };
+  // Whoever has the old keys knows its points, and may be among its siblings, so it starts afresh.
+  if (entry.service && entry.service->identity().terms() != found.identity->terms()) {
+    found.revoked = entry.service->membership().revocations().all();
+    entry.service->withdraw();
+    entry.service.reset();
+  }
   apply(entry, *found.identity, found.revoked);
   if (stored && entry.config.clients) follow_listed(entry, listed);
   unlist_revoked(entry);

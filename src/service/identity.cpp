@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "crypto/address.h"
 #include "crypto/key_file.h"
+#include "service/key_ledger.h"
 
 namespace lh {
 namespace {
@@ -59,13 +60,24 @@ Path service_file(const Path& state, const std::string& name, std::string_view e
   return state / "keys" / (name + std::string(ending));
 }
 
+Secret require_service_key(const Path& file) {
+  const auto seed = load_key(file, kServiceKeyKind);
+  if (!seed) throw UsageError(fmt::format("there is no key at {}", file.string()));
+  return *seed;
+}
+
 std::optional<Identity> Identity::load(const Path& state, const std::string& name,
                                        std::chrono::seconds period_length) {
   const Path key_file = service_file(state, name);
   const Path signing_file = service_file(state, name, ".signing");
   const auto seed = load_key(key_file, kServiceKeyKind);
   auto signing = SigningKeys::load(signing_file);
-  if (!signing) return seed ? std::optional(Identity(*seed)) : std::nullopt;
+  if (!signing && !seed) return std::nullopt;
+  if (!signing) {
+    Identity identity(*seed);
+    identity.terms_ = KeyLedger::load(service_file(state, name, ".ledger"), *identity.key_).terms;
+    return identity;
+  }
   // Otherwise the operator could believe that the key was offline when it was not.
   if (seed) {
     throw UsageError(fmt::format("{} is there to keep {} off this machine; move one of them away",
@@ -108,6 +120,15 @@ Identity Identity::create(const Path& state, const ServiceConfig& config) {
   const auto seed = load_key(file, kServiceKeyKind);
   require_noted(state, config.name, file, seed ? std::optional(Identity(*seed)) : std::nullopt);
   return Identity(load_or_create_key(file, kServiceKeyKind));
+}
+
+// Other keys of the same generation count too. They come of a ledger that was restored from an old
+// backup, and the owner must be told that these have not outranked them.
+bool Identity::is_superseded_by(const PublicKey<DescriptorRole>& signer, Period period,
+                                std::chrono::seconds period_length) const {
+  const auto own = delegation(period, period_length);
+  return own && signer != own->certificate.signer &&
+         generation_of(signer) >= generation_of(own->certificate.signer);
 }
 
 void Identity::forget_address(const Path& state, const std::string& name,

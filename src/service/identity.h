@@ -10,8 +10,11 @@ namespace lh {
 
 inline constexpr std::string_view kServiceKeyKind = "service";
 
-// STATE/keys/NAME.key, or with another ending: ".signing" or ".clients".
+// STATE/keys/NAME.key, or with another ending: ".signing", ".ledger" or ".clients".
 Path service_file(const Path& state, const std::string& name, std::string_view ending = ".key");
+
+// An identity key's seed. Throws UsageError if the file is missing.
+Secret require_service_key(const Path& file);
 
 // Before keys are made for these. Names are read in small letters, so a key saved under the name as
 // it was typed would be passed over. Throws UsageError.
@@ -38,8 +41,13 @@ class Identity {
   const ServiceKey& key() const { return key_ ? key_->public_key() : signing_->service; }
   // Nothing if the host cannot sign for that period.
   std::optional<Delegation> delegation(Period period, std::chrono::seconds period_length) const {
-    return key_ ? delegate(*key_, period, period_length) : signing_->find(period);
+    return key_ ? delegate(*key_, period, period_length, terms_.generation)
+                : signing_->find(period);
   }
+  // Whether the owner has certified that key in place of this host's.
+  bool is_superseded_by(const PublicKey<DescriptorRole>& signer, Period period,
+                        std::chrono::seconds period_length) const;
+  const KeyTerms& terms() const { return terms_; }
   bool can_sign_at(WallTime time) const {
     return key_ || (signing_->start() <= time && time < signing_->end());
   }
@@ -51,10 +59,11 @@ class Identity {
  private:
   explicit Identity(const Secret& seed) : key_(seed) {}
   explicit Identity(SigningKeys keys)
-      : signing_(std::make_shared<const SigningKeys>(std::move(keys))) {}
+      : terms_(keys.terms), signing_(std::make_shared<const SigningKeys>(std::move(keys))) {}
   static std::optional<Identity> load(const Path& state, const std::string& name,
                                       std::chrono::seconds period_length);
 
+  KeyTerms terms_;
   // Exactly one is set.
   std::optional<IdentityKey> key_;
   std::shared_ptr<const SigningKeys> signing_;

@@ -81,6 +81,16 @@ void PointSet::withdraw() {
   }
 }
 
+void PointSet::close() {
+  withdraw();
+  start_.reset();
+  begun_.reset();
+  gather_.stop();
+  points_.clear();
+  retired_.clear();
+  listed_.clear();
+}
+
 void PointSet::renew() {
   for (Entries* entries : {&points_, &retired_}) {
     for (Entry& entry : *entries) entry.disclosed = true;

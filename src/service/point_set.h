@@ -33,6 +33,8 @@ class PointSet {
   void set_frozen(bool frozen);
   // The service is stopping, for good.
   void withdraw();
+  // It will serve nobody again, so it gives up its points and opens no more.
+  void close();
   // Someone who knows the present tokens and keys may no longer visit, so each is replaced.
   void renew();
   // Visitors can find what is `listed` now, so those that were renewed can close.

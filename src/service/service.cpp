@@ -19,6 +19,9 @@ constexpr Duration kLongestHandOver = 5s;
 constexpr Duration kStuckAfter = 5s;
 // It yields this long before its signing keys run out.
 constexpr auto kKeysMargin = 30s;
+constexpr std::string_view kSuperseded =
+    "its signing keys have been superseded, so it serves nobody; give it the newest, or if these "
+    "are, run 'lanternhouse service sign --supersede' again";
 
 // Whether anyone who could read the descriptor no longer may.
 bool shuts_out(const Readers& before, const Readers& now) {
@@ -77,7 +80,24 @@ Service::Service(HostCommons& commons, const Identity& identity, const ServiceCo
     keep_seat_points();
     check_reachable();
   };
+  if (retirement()) shut();
   configure(identity, config);
+}
+
+void Service::shut() {
+  shut_ = true;
+  siblings_.stop();
+  reception_.stop();
+  seat_points_.reset();
+  points_.close();
+  sessions_.set_closed(true);
+  sessions_.abort();
+}
+
+bool Service::has_descriptor() const {
+  if (siblings_.superseded()) return false;
+  if (retirement()) return network_.online();
+  return membership_.may_publish() && !points_.listed().empty();
 }
 
 Publisher::Options Service::publishing() {
@@ -87,7 +107,11 @@ Publisher::Options Service::publishing() {
                 return identity_.delegation(period, origin_.roster()->parameters().period);
               },
           .courier = [this] { return origin_.courier(colour_of(key())); },
-          .may_revise = [this] { return membership_.may_publish(); },
+          .may_revise = [this] { return retirement() || membership_.may_publish(); },
+          .superseded_by =
+              [this](const Certificate& rival) {
+                return siblings_.note_signer(rival.signer, rival.period);
+              },
           .merge = [this](const wire::Descriptor& shown) { return merge(shown); },
           .online = [this] { return !origin_.trouble(colour_of(key())); }};
 }
@@ -95,7 +119,7 @@ Publisher::Options Service::publishing() {
 void Service::configure(const Identity& identity, const ServiceConfig& config) {
   identity_ = identity;
   membership_.configure(config, network_time());
-  sessions_.set_ports(config.ports, address_);
+  sessions_.set_ports(retirement() ? Ports() : config.ports, address_);
   // Each instance has its own replay memory, so a copy of early data could reach two backends.
   if (reception_.set_early_data(config.early_data && !config.shared)) {
     points_.offer_early_keys();
@@ -126,6 +150,7 @@ void Service::follow_health() {
 
 bool Service::merge(const wire::Descriptor& shown) {
   const auto contents = siblings_.read(shown);
+  if (retirement()) return contents && contents->retirement == retirement();
   const bool own =
       contents && !contents->instances.empty() && contents->instances.front().id == instance();
   if (!own) close_seat_points();
@@ -153,12 +178,13 @@ bool Service::is_list_fresh() {
 
 // Another host may take over during a short absence, so this one must notice each.
 void Service::stay_alert() {
-  if (membership_.siblings().empty()) return;
+  if (membership_.siblings().empty() || shut_) return;
   origin_.stay_alert(colour_of(key()));
   alert_.start(5min, [this] { stay_alert(); });
 }
 
 void Service::follow_membership() {
+  if (siblings_.superseded() && !shut_) shut();
   if (!alert_.running()) stay_alert();
   follow_role();
   reception_.review_held();
@@ -173,6 +199,7 @@ void Service::follow_membership() {
 }
 
 void Service::follow_role() {
+  if (shut_) return update_descriptor();
   const Role role = membership_.role();
   if (role != Role::kLooking && role != role_ && !stopping_) {
     const Role before = std::exchange(role_, role);
@@ -207,12 +234,15 @@ void Service::follow_readers() {
 }
 
 void Service::update_descriptor() {
-  if (membership_.role() == Role::kStandingBy && !membership_.may_publish()) {
+  if (siblings_.superseded() ||
+      (membership_.role() == Role::kStandingBy && !membership_.may_publish() && !retirement())) {
     if (!publisher_.stopped()) publisher_.stop();
     return found_.clear();
   }
   if (!has_descriptor()) return;
-  if (membership_.take_change() || publisher_.stopped()) {
+  if (retirement()) {
+    if (publisher_.stopped()) publisher_.set_contents({.retirement = retirement()});
+  } else if (membership_.take_change() || publisher_.stopped()) {
     publisher_.set_contents(membership_.contents(), admitted_);
   } else {
     publisher_.amend(membership_.contents(), admitted_);
@@ -318,7 +348,7 @@ void Service::drain() {
 }
 
 bool Service::handed_over() const {
-  return membership_.handed_over() || origin_.loop().now() >= leave_by_;
+  return shut_ || membership_.handed_over() || origin_.loop().now() >= leave_by_;
 }
 
 std::optional<std::string> Service::why_not_publishing() const {
@@ -354,6 +384,12 @@ void Service::check_reachable() {
 
 std::optional<std::string> Service::trouble() const {
   if (stopping_) return "it is stopping";
+  if (siblings_.superseded()) return std::string(kSuperseded);
+  if (retirement()) {
+    const Publisher::Status published = publisher_.status();
+    if (published.findable) return std::nullopt;
+    return "its retirement is not published: " + origin_.trouble().value_or(published.trouble);
+  }
   if (standing_by()) return "another host with the same key is serving it, so this one stands by";
   if (points_.working(points_.listed()) == 0) {
     return origin_.trouble().value_or("it has no working introduction point");
@@ -388,12 +424,15 @@ Json Service::health() {
   const auto why = trouble();
   Json health;
   health["address"] = address_;
-  health["reachable"] = !why;
+  health["reachable"] = !why && !retirement();
+  if (siblings_.superseded()) health["superseded"] = true;
+  if (retirement()) health["retired"] = true;
   health["ports_down"] = sessions_.ports_down();
-  if (const auto ailment = sessions_.ailment()) health["unwell"] = *ailment;
+  if (const auto ailment = sessions_.ailment(); ailment && !shut_) health["unwell"] = *ailment;
   if (!sessions_.is_health_known()) health["checking"] = true;
   if (const auto notice = warning()) health["warning"] = *notice;
-  if (const auto* other = membership_.better_listed(); other && !health.contains("unwell")) {
+  if (const auto* other = membership_.better_listed();
+      other && !shut_ && !health.contains("unwell")) {
     health["unwell"] = fmt::format(
         "instance {} lets in clients that this host does not, so it shares no visits; run 'service "
         "allow' for each of them here too",
@@ -457,6 +496,9 @@ Json Service::status() {
   if (const SigningKeys* keys = identity_.signing_keys()) {
     status["signing_keys_expire"] = keys->end().time_since_epoch() / 1s;
   }
+  status["generation"] = identity_.terms().generation.number;
+  if (retirement() && retirement()->moved_to)
+    status["moved_to"] = format_address(*retirement()->moved_to);
   status.update(health());
   return status;
 }

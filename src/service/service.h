@@ -56,7 +56,7 @@ class Service {
 
   const ServiceKey& key() const { return identity_.key(); }
   const Identity& identity() const { return identity_; }
-  // For the same key. Only the streams of clients that are no longer allowed are touched.
+  // For the same key and terms. Only the streams of clients that are no longer allowed are touched.
   void configure(const Identity& identity, const ServiceConfig& config);
   // For every host of the service, whatever its own list says.
   void set_revoked(const DhPublic& client, bool revoked);
@@ -66,10 +66,10 @@ class Service {
   void roster_changed() { points_.review_soon(); }
   const Membership& membership() const { return membership_; }
   const InstanceId& instance() const { return membership_.self().id; }
-  bool serving() const { return membership_.role() == Membership::Role::kServing; }
+  bool serving() const { return membership_.role() == Membership::Role::kServing && !shut_; }
   // It leaves the address to another host with the same key.
   bool standing_by() const {
-    return membership_.role() == Membership::Role::kStandingBy && !stopping_;
+    return membership_.role() == Membership::Role::kStandingBy && !stopping_ && !shut_;
   }
   // It is reachable, or stands by for a host that has its entry.
   bool settled() const { return !trouble() || (standing_by() && membership_.introduced()); }
@@ -109,7 +109,9 @@ class Service {
   Callback<> on_revocations;
 
  private:
-  bool has_descriptor() const { return membership_.may_publish() && !points_.listed().empty(); }
+  const std::optional<wire::Retirement>& retirement() const { return identity_.terms().retirement; }
+  bool has_descriptor() const;
+  void shut();
   Publisher::Options publishing();
   bool merge(const wire::Descriptor& shown);
   Reception::Duty duty();
@@ -158,6 +160,8 @@ class Service {
   Membership::Role role_ = Membership::Role::kLooking;
   bool announced_ = false;
   bool stopping_ = false;
+  // It is retired or superseded, and so has no points or sessions.
+  bool shut_ = false;
   Time leave_by_ = Time::max();
   // Since when none of its points has worked.
   std::optional<Time> cut_off_;

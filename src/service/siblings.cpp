@@ -53,6 +53,14 @@ Siblings::Siblings(Origin& origin, RosterRings& rings, WatchPace& pace, const Id
       lookup_timer_(origin.loop()),
       review_(origin.loop()) {}
 
+void Siblings::stop() {
+  started_.reset();
+  lookup_timer_.stop();
+  lookup_turn_.reset();
+  lookup_.reset();
+  review_soon();
+}
+
 void Siblings::set_cut_off(bool cut_off) {
   cut_off_ = cut_off;
   review_soon();
@@ -83,6 +91,19 @@ std::optional<DescriptorContents> Siblings::read(const wire::Descriptor& descrip
   Reading reading = read_descriptor(descriptor, identity_.key(), &reader);
   auto* contents = std::get_if<DescriptorContents>(&reading);
   return contents != nullptr ? std::optional(std::move(*contents)) : std::nullopt;
+}
+
+bool Siblings::note_signer(const PublicKey<DescriptorRole>& signer, Period period) {
+  if (identity_.is_superseded_by(signer, period, origin_.roster()->parameters().period)) {
+    superseded_ = true;
+    review_soon();
+  }
+  return superseded_;
+}
+
+bool Siblings::is_own(const PublicKey<DescriptorRole>& signer, Period period) const {
+  const auto own = identity_.delegation(period, origin_.roster()->parameters().period);
+  return own && own->certificate.signer == signer;
 }
 
 void Siblings::review() {
@@ -182,6 +203,12 @@ void Siblings::look_up() {
             .client_key = delegation ? std::optional(host_reader(*delegation)) : std::nullopt,
             .patience = origin_.patience(colour_, kToDirectory)});
     lookup_->on_hint = [this](const Fetched& hint) {
+      // Hosts with other keys are no siblings. Knocking at one with earlier keys would lead this
+      // host's circuits to relays of a thief's choosing.
+      if (!is_own(hint.signer, hint.period)) {
+        note_signer(hint.signer, hint.period);
+        return;
+      }
       const auto* contents = std::get_if<DescriptorContents>(&hint.reading);
       if (contents == nullptr) return;
       hinted_ = true;

@@ -18,12 +18,18 @@ class Siblings {
 
   // Nothing is sent before this, which comes with the service's turn to start.
   void start() { started_ = started_.value_or(now()); }
+  // Nothing is sent after this.
+  void stop();
   // While it has no working point of its own, another's silence means nothing.
   void set_cut_off(bool cut_off);
   // The membership has been told something.
   void review_soon();
   // For a descriptor whose signature has been checked.
   std::optional<DescriptorContents> read(const wire::Descriptor& descriptor) const;
+  // Takes note of a descriptor's signer, and returns `superseded`.
+  bool note_signer(const PublicKey<DescriptorRole>& signer, Period period);
+  // Whether a directory has shown later signing keys than this host's.
+  bool superseded() const { return superseded_; }
   // Nothing unless that is a knock.
   std::optional<Bytes> answer_knock(PointKey& point, ByteSpan sealed);
   // A visitor has come to an instance that stands by. True if its leader has only just been heard.
@@ -62,6 +68,7 @@ class Siblings {
   Time now() const { return origin_.loop().now(); }
   bool online() const;
   const KnockKey* key_for(Period period);
+  bool is_own(const PublicKey<DescriptorRole>& signer, Period period) const;
   void review();
   Time synced_with(const InstanceId& id) const;
   Time lease_start() const;
@@ -85,6 +92,7 @@ class Siblings {
   const Colour colour_;
   std::optional<Time> started_;
   bool cut_off_ = false;
+  bool superseded_ = false;
   // For the few periods around the present, so that no junk hello costs a blinding.
   std::map<Period, KnockKey> keys_;
   std::map<InstanceId, Contact> contacts_;

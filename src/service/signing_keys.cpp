@@ -20,10 +20,26 @@ Calendar calendar_of(std::chrono::seconds period_length) {
   return Calendar(parameters);
 }
 
+[[noreturn]] void refuse_to_overwrite(const Path& file) {
+  throw UsageError(fmt::format("{} exists, and keys are never overwritten", file.string()));
+}
+
+// As releases up to 0.3.0 stored them.
+struct FirstFormat {
+  static constexpr std::string_view kFormat = "signing keys 1";
+  SigningKeys keys;
+  LH_FIELDS(keys.service, keys.period_length, keys.delegations)
+};
+
+std::optional<SigningKeys> restore_any_format(const Path& file) {
+  auto first = wire::restore_if_in_format<FirstFormat>(file);
+  return first ? std::move(first->keys) : wire::restore<SigningKeys>(file);
+}
+
 }  // namespace
 
 SigningKeys SigningKeys::make(const IdentityKey& identity, std::chrono::seconds period_length,
-                              WallTime now, std::chrono::seconds span) {
+                              WallTime now, std::chrono::seconds span, const KeyTerms& terms) {
   if (span < period_length) {
     throw UsageError(fmt::format("signing keys must last {} at least; six months is 180d",
                                  format_duration(period_length)));
@@ -33,17 +49,17 @@ SigningKeys SigningKeys::make(const IdentityKey& identity, std::chrono::seconds 
                                  format_duration(period_length * kMostPeriods)));
   }
   const Calendar calendar = calendar_of(period_length);
-  SigningKeys keys{identity.public_key(), period_length};
+  SigningKeys keys{identity.public_key(), period_length, {}, terms};
   for (Period period = calendar.period_at(now - period_length);
        period <= calendar.period_at(now + span); period = next(period)) {
-    keys.delegations.push_back(delegate(identity, period, period_length));
+    keys.delegations.push_back(delegate(identity, period, period_length, terms.generation));
   }
   return keys;
 }
 
 std::optional<SigningKeys> SigningKeys::load(const Path& file) {
   try {
-    auto keys = wire::restore<SigningKeys>(file);
+    auto keys = restore_any_format(file);
     if (keys && (keys->delegations.empty() || keys->period_length < 1s ||
                  !keys->delegations.front().belongs_to(keys->service, keys->period_length))) {
       wire::throw_damaged(file);
@@ -60,9 +76,11 @@ void SigningKeys::save(const Path& file) const {
   const bool created = export_file(file, whole);
   wipe(body);
   wipe(whole);
-  if (!created) {
-    throw UsageError(fmt::format("{} exists, and keys are never overwritten", file.string()));
-  }
+  if (!created) refuse_to_overwrite(file);
+}
+
+void SigningKeys::require_new(const Path& file) {
+  if (std::error_code unknown; exists(symlink_status(file, unknown))) refuse_to_overwrite(file);
 }
 
 std::optional<Delegation> SigningKeys::find(Period period) const {
@@ -86,6 +104,10 @@ std::optional<std::string> SigningKeys::warning(WallTime now) const {
   if (now < start()) {
     return fmt::format("its signing keys start only at {}; check the clock where they were made",
                        format_utc(start()));
+  }
+  if (terms.retirement) {
+    if (now < end()) return std::nullopt;
+    return fmt::format("its retirement ran out at {}; remove the service", format_utc(end()));
   }
   if (end() - now > std::min(kLongestNotice, (end() - start()) / 2)) return std::nullopt;
   return fmt::format("its signing keys {} out at {}; make more with 'lanternhouse service sign'",

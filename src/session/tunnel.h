@@ -92,7 +92,7 @@ class ClientTunnel final : public Tunnel {
   // It has points while the host may be leaving the address to another, and still be up.
   const wire::frame::WayBack& way_back() const;
   // Only while it `accepts_streams`. `already_read` is at most 64 KiB, and leaves with the request.
-  // Call `attach` before, or inside, a `done` that reports kConfirmed. After `reset` it never runs.
+  // Bytes that come before `attach` wait for it. After `reset`, `done` never runs.
   wire::StreamId open(std::uint16_t port, ByteSpan already_read = {}, OpenDone done = {});
   // Asks the host to keep room for a stream. Unlike `open`, this reaches no backend.
   // Unless it is `awaited`, it and its answer wait a moment to share a cell.

@@ -50,8 +50,17 @@ struct LockedInstances {
   LH_FIELDS(ephemeral, entries, sealed)
 };
 
+// In place of instances: the owner has ended the address.
+struct Retirement {
+  std::optional<ServiceKey> moved_to;
+  // By the identity key, so that a thief of signing keys can make none.
+  Signature signature;
+  LH_FIELDS(moved_to, signature)
+  bool operator==(const Retirement&) const = default;
+};
+
 struct DescriptorBody {
-  OneOf<Kind<0, OpenInstances>, Kind<1, LockedInstances>> instances;
+  OneOf<Kind<0, OpenInstances>, Kind<1, LockedInstances>, Kind<2, Retirement>> instances;
   // A full body leaves out the zero that stands for none.
   UncheckedExtensions extensions;
   LH_FIELDS(instances, extensions)

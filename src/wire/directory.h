@@ -1,5 +1,6 @@
 #pragma once
 
+#include "crypto/key_generation.h"
 #include "crypto/puzzle.h"
 #include "wire/descriptor.h"
 #include "wire/roster.h"
@@ -24,16 +25,20 @@ struct ArcName {
 
 // Orders the descriptors of one key.
 struct Precedence {
+  BlindedGeneration generation;
   Revision revision = 0;
-  LH_FIELDS(revision)
+  LH_FIELDS(generation, revision)
   auto operator<=>(const Precedence&) const = default;
 
   // Whether a Put may replace `held`. A twin may not, so that its host is shown the other.
   bool outbids(const Precedence& held) const {
+    if (generation != held.generation) return generation > held.generation;
     return count_of(revision) > count_of(held.revision);
   }
 };
-inline Precedence precedence_of(const Descriptor& descriptor) { return {descriptor.revision}; }
+inline Precedence precedence_of(const Descriptor& descriptor) {
+  return {generation_of(descriptor.certificate.signer), descriptor.revision};
+}
 
 // Where a directory stands with the arc in question, as it answers.
 struct SeatStanding {

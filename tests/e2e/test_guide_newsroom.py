@@ -224,6 +224,31 @@ class Newsroom:
         self.host.kill()
         assert second.address_of("ssh") == self.ssh and is_second()
         assert self.refusal() == 0xF5
+        self.host = second
+
+    def seized(self):
+        """The first host is gone, and the second is left."""
+        section, stick = "If a host is seized", self.root / "media/stick/tips.signing"
+        self.guide.words["/var/lib/lanternhouse/host"] = self.host.state
+        stick.unlink()
+        assert "generation 1" in self.guide.run(section)
+        self.guide.run(section)
+        check = shlex.split(self.guide.take(section))[2:]
+        eventually(lambda: self.alice.ask("check", *check).get("own_keys"), "the new keys")
+        stick.unlink()
+
+    def retiring(self):
+        self.guide.words["NEW.lantern"] = self.ssh
+        assert "keep that host running until" in self.guide.run("Retiring an address")
+        self.guide.run("Retiring an address")
+
+        def notice():
+            page = self.alice.curl(f"http://{self.tips}/", "-i", http=True).stdout.decode()
+            return page.startswith("HTTP/1.1 410") and page
+
+        page = eventually(notice, "the error page")
+        assert self.ssh in page
+        assert not any(word in page for word in ("Location:", "href", "refresh"))
 
 
 def test_the_newsroom_guide(lab, network):
@@ -237,4 +262,6 @@ def test_the_newsroom_guide(lab, network):
     newsroom.running_it()
     newsroom.restarting()
     newsroom.a_second_host()
+    newsroom.seized()
+    newsroom.retiring()
     assert not newsroom.guide.untaken()

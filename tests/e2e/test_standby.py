@@ -43,9 +43,9 @@ def address(vault):
     return run("service", "key", "default", "--state", vault).stdout.strip()
 
 
-def sign(vault, network, folder, span, **options):
+def sign(vault, network, folder, span, *more, **options):
     flags = ["--network", network.file, "--for", span, "--out", folder / "default.signing"]
-    return run("service", "sign", "default", "--state", vault, *flags, **options)
+    return run("service", "sign", "default", "--state", vault, *flags, *more, **options)
 
 
 def test_a_standby_replaces_a_frozen_private_host_and_gives_way_again(
@@ -260,3 +260,37 @@ def test_keys_that_do_not_fit_stop_the_host(network, vault, address, tmp_path):
     (vault / "keys/default.clients").unlink()
     sign(vault, network, vault / "keys", "9d")
     assert "off this machine" in complaint()
+
+
+def test_later_keys_take_an_address_back_and_a_retirement_ends_it(
+    lab, network, client, vault, address
+):
+    stolen, later = lab.folder("keys"), lab.folder("keys")
+    sign(vault, network, stolen, "9d")
+    seized = host_with(lab, network, stolen, b"1", "--take-over")
+    assert seized.address == address
+    sign(vault, network, later, "2d", "--supersede")
+
+    def check():
+        return client.ask("check", address, "--keys", later / "default.signing")
+
+    eventually(lambda: check().get("error") == "other_keys", "the seized host to answer")
+    owner = host_with(lab, network, later, b"2")
+    eventually(lambda: check().get("own_keys"), "the owner's host to answer")
+    seized.kill()
+    seized.start()
+    eventually(lambda: "superseded" in seized.status().get("trouble", ""))
+    assert service(seized)["superseded"] and service(owner)["generation"] == 1
+    assert eventually(lambda: answerer(client, address, "reader")) == b"2"
+    shutil.copy(stolen / "default.signing", owner.state / "keys")
+    assert "are of generation 0" in owner.ask("reload")["message"]
+
+    retire = ["service", "retire", "default", "--state", vault, "--moved-to"]
+    assert "to be retired" in run(*retire, address, status=2).stderr
+    assert "moved-to" in run(*retire, "<b>.lantern", status=2).stderr
+    moved = run("service", "key", "other", "--state", vault).stdout.strip()
+    run(*retire, moved)
+    assert "retired" in sign(vault, network, lab.folder("keys"), "2d", status=2).stderr
+    notice = host_with(lab, network, vault / "keys", b"3")
+    eventually(lambda: check().get("moved_to") == moved, "the notice")
+    assert service(notice)["retired"] and not service(notice)["reachable"]

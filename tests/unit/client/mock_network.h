@@ -45,10 +45,11 @@ class MockNetwork {
 
   explicit MockNetwork(std::uint64_t seed = 1) : random(seed) {}
 
+  std::unique_ptr<VisitPort> port() { return std::make_unique<Port>(*this); }
   // Runs a visit to its end, or for `span`.
   void run(Duration span = 1min) {
     const Time began = scheduler.now();
-    visit = std::make_unique<Visit>(scheduler, random, std::make_unique<Port>(*this), aim);
+    visit = std::make_unique<Visit>(scheduler, random, port(), aim);
     const auto end = [this, began] {
       ++endings;
       took = scheduler.now() - began;

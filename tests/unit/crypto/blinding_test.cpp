@@ -6,6 +6,7 @@
 #include <set>
 
 #include "crypto/hash.h"
+#include "crypto/key_generation.h"
 #include "crypto/scalar_key.h"
 #include "vectors.h"
 
@@ -87,6 +88,48 @@ TEST_F(DelegationTest, BelongsOnlyToItsServiceAndOnlyWhenWhole) {
       (Delegation{next_.signing_seed, delegation_.certificate}.belongs_to(service, kLength)));
   delegation_.certificate.signature = next_.certificate.signature;
   EXPECT_FALSE(delegation_.belongs_to(service, kLength));
+}
+
+struct Generations : testing::Test {
+  Delegation of(std::uint32_t number, std::uint64_t period, std::uint8_t salt = 0) const {
+    return delegate(identity, Period{period}, kLength, {number, {salt}});
+  }
+  BlindedGeneration shown(std::uint32_t number, std::uint64_t period) const {
+    return generation_of(of(number, period).certificate.signer);
+  }
+  const IdentityKey identity{Secret()};
+};
+
+TEST_F(Generations, ALaterOneOutranksAnEarlierWhateverTheOffset) {
+  for (std::uint32_t earlier = 0; earlier < 100; ++earlier) {
+    for (const unsigned apart : {1U, BlindedGeneration::kMostApart}) {
+      const BlindedGeneration old = shown(earlier, earlier);
+      const BlindedGeneration later = shown(earlier + apart, earlier);
+      EXPECT_TRUE(later > old && old < later) << earlier << " + " << apart;
+    }
+  }
+}
+
+TEST_F(Generations, EachHasKeysOfItsOwnUnderTheSameBlindedKey) {
+  EXPECT_TRUE(of(1, 7).belongs_to(identity.public_key(), kLength));
+  EXPECT_EQ(of(1, 7).certificate, of(1, 7).certificate);
+  const std::set signers{of(0, 7).certificate.signer, of(1, 7).certificate.signer,
+                         of(1, 7, 1).certificate.signer,
+                         of(BlindedGeneration::kCycle, 7).certificate.signer};
+  EXPECT_EQ(signers.size(), 4U);
+}
+
+TEST_F(Generations, WhatADirectorySeesIsSpreadEvenlyOverThePeriods) {
+  constexpr int kEach = 5;
+  for (const std::uint32_t number : {0, 3}) {
+    std::array<int, BlindedGeneration::kCycle> seen{};
+    for (std::uint64_t period = 0; period < kEach * seen.size(); ++period)
+      ++seen.at(shown(number, period).value);
+    double chi_squared = 0;
+    for (const int count : seen) chi_squared += 1.0 * (count - kEach) * (count - kEach) / kEach;
+    // The 99.9th percentile for 63 degrees of freedom.
+    EXPECT_LT(chi_squared, 103) << number;
+  }
 }
 
 }  // namespace

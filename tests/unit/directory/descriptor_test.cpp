@@ -185,5 +185,15 @@ TEST_F(DescriptorTest, KeepsSomePointsOfEveryInstanceAndItsRevocationsForHostsAl
   }
 }
 
+TEST_F(DescriptorTest, ARetirementIsSmallAndNeedsTheIdentityKey) {
+  DescriptorContents notice{.retirement = sign_retirement(identity, random.draw<ServiceKey>())};
+  EXPECT_EQ(seal(notice).size(), kSmallDescriptor);
+  EXPECT_EQ(read(seal(notice)), Reading(notice));
+  notice.retirement->moved_to = random.draw<ServiceKey>();
+  EXPECT_EQ(read(seal(notice)), Reading(Unreadable::kBadDescriptor));
+  notice.retirement = sign_retirement(IdentityKey(delegation.signing_seed), std::nullopt);
+  EXPECT_EQ(read(seal(notice)), Reading(Unreadable::kBadDescriptor));
+}
+
 }  // namespace
 }  // namespace lh

@@ -171,13 +171,15 @@ void World::publish(Node host) {
   auto& [pool, publisher, contents, to_exceed] = hosts_[host - service];
   if (!publisher) {
     publisher = std::make_unique<Publisher>(
-        *pool, Publisher::Options{identity.public_key(),
-                                  [this](Period period) { return delegation(period); },
-                                  [this, host] { return courier(host); }, [] { return true; },
-                                  [this](const wire::Descriptor& rival) {
-                                    rivals.push_back(rival.revision);
-                                    return false;
-                                  }});
+        *pool,
+        Publisher::Options{.service = identity.public_key(),
+                           .delegation = [this](Period period) { return delegation(period); },
+                           .courier = [this, host] { return courier(host); },
+                           .merge =
+                               [this](const wire::Descriptor& rival) {
+                                 rivals.push_back(rival.revision);
+                                 return false;
+                               }});
     publisher->on_status = [this] { note_acknowledgements(); };
     contents.instances = {{.id = {.start = static_cast<std::uint32_t>(random())}}};
   }

@@ -131,5 +131,18 @@ TEST_F(SeatPointTest, AListedPointTakesNoRevision) {
   EXPECT_EQ(host.hop, nullptr);
 }
 
+TEST_F(SeatPointTest, SupersededKeysGetNoHelloAtAnyRevision) {
+  const auto stolen = registration(std::numeric_limits<Revision>::max(), id_);
+  const End& thief = attend(stolen);
+  delegation_ = delegate(identity_, Period{5}, 4h, {.number = 1});
+  hold(1);
+  EXPECT_EQ(ride().replies(), "G");
+  const End& owner = attend(1);
+  EXPECT_EQ(thief.hop, nullptr);
+  EXPECT_EQ(attend(stolen).hop, nullptr);
+  ride();
+  EXPECT_EQ(forwarded(owner).size(), 1);
+}
+
 }  // namespace
 }  // namespace lh::points

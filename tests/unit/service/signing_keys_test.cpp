@@ -3,7 +3,10 @@
 #include <gmock/gmock.h>
 
 #include "base/error.h"
+#include "service/identity.h"
+#include "service/key_ledger.h"
 #include "support/temp_folder.h"
+#include "wire/stored.h"
 
 namespace lh {
 namespace {
@@ -51,6 +54,54 @@ TEST_F(Signing, TheFileLacksTheIdentityAndIsNeverOverwritten) {
   bytes.pop_back();
   replace_file(file, bytes);
   EXPECT_THROW(SigningKeys::load(file), UsageError);
+}
+
+TEST_F(Signing, TheFirstFormatOpensAsGenerationZero) {
+  const TempFolder folder;
+  Bytes body = wire::encode(keys.service);
+  append(body, wire::encode(keys.period_length));
+  append(body, wire::encode(keys.delegations));
+  replace_file(folder / "a.signing", wire::frame_stored("signing keys 1", body));
+  EXPECT_EQ(wire::encode(SigningKeys::load(folder / "a.signing").value()), wire::encode(keys));
+}
+
+TEST_F(Signing, ALedgerIsForOneKey) {
+  const TempFolder folder;
+  Random random(1);
+  KeyLedger ledger = KeyLedger::load(folder / "a.ledger", identity);
+  ledger.supersede(sign_retirement(identity, std::nullopt), now, random);
+  wire::save(folder / "a.ledger", ledger);
+  EXPECT_EQ(KeyLedger::load(folder / "a.ledger", identity).terms, ledger.terms);
+  EXPECT_EQ(KeyLedger::load(folder / "a.ledger", IdentityKey(Secret())).terms, KeyTerms());
+}
+
+TEST_F(Signing, NoGenerationBeginsThatLiveKeysWouldOutrank) {
+  const TempFolder folder;
+  Random random(1);
+  KeyLedger ledger = KeyLedger::load(folder / "a.ledger", identity);
+  ledger.note(now + 90 * kDay);
+  for (unsigned i = 0; i < BlindedGeneration::kMostApart; ++i) ledger.supersede({}, now, random);
+  EXPECT_EQ(ledger.last_end(), now + 90 * kDay);
+  EXPECT_THROW(ledger.supersede({}, now + 90 * kDay, random), UsageError);
+  ledger.supersede({}, now + 92 * kDay, random);
+  EXPECT_EQ(ledger.terms.generation.number, 32U);
+}
+
+TEST_F(Signing, AHostIsSupersededByLaterKeysAndByOthersOfItsOwnGeneration) {
+  const TempFolder folder;
+  make_private_folder(folder / "keys");
+  SigningKeys::make(identity, 4h, now, kDay, {{2, {7}}}).save(folder / "keys/a.signing");
+  const Identity host = Identity::find(folder.path(), {.name = "a"}, 4h).value();
+  const auto yields_to = [&](const KeyGeneration& other) {
+    const Period period{125'000};
+    return host.is_superseded_by(delegate(identity, period, 4h, other).certificate.signer, period,
+                                 4h);
+  };
+  EXPECT_FALSE(yields_to({}));
+  EXPECT_FALSE(yields_to({1}));
+  EXPECT_FALSE(yields_to({2, {7}}));
+  EXPECT_TRUE(yields_to({2, {8}}));
+  EXPECT_TRUE(yields_to({3}));
 }
 
 }  // namespace

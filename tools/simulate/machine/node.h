@@ -24,6 +24,8 @@ struct Sabotage {
   bool shares = false;
   // No directory takes a descriptor that it has signed.
   bool spoils_descriptors = false;
+  // A host believes no descriptor, and so never learns that its keys are superseded.
+  bool ignores_descriptors = false;
 };
 
 // What outlasts a process: its place, its address, its disk and its luck.

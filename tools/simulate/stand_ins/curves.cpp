@@ -70,6 +70,7 @@ Signature KeyPair::sign(std::string_view label, ByteSpan message) const {
 bool verify(const Point& public_key, std::string_view label, ByteSpan message,
             const Signature& signature) {
   charge(cost::kVerifying);
+  if (label == "descriptor" && sim::Acting::node().sabotage.ignores_descriptors) return false;
   return signature == mark(public_key, hash(label, {message}).bytes);
 }
 

@@ -1,0 +1,124 @@
+#include "client/key_watch.h"
+
+#include <gtest/gtest.h>
+
+#include "mock_network.h"
+
+namespace lh {
+namespace {
+
+struct KeyWatchTest : testing::Test {
+  static constexpr InstanceId kMet{1, 1};
+  static constexpr InstanceId kOther{2, 2};
+
+  KeyWatchTest() {
+    watch.in_use = [this] { return in_use; };
+    publish(Period{1}, 63, kMet);
+    watch.follow(published.at(Period{1}), kMet);
+  }
+
+  void publish(Period period, std::uint8_t generation, const InstanceId& listed) {
+    published[period] = {.period = period,
+                         .reading = DescriptorContents{{{.id = listed}}},
+                         .signer = {{generation}},
+                         .asked = network.scheduler.now()};
+  }
+  std::unique_ptr<VisitPort> port(std::optional<Period> period) {
+    const auto found = published.find(period.value_or(present));
+    network.published = found != published.end() ? std::optional(found->second) : std::nullopt;
+    return network.port();
+  }
+  void run(Duration span) { network.scheduler.advance(span); }
+  void return_after(Duration idle) {
+    in_use = false;
+    run(idle);
+    in_use = true;
+    watch.wake();
+  }
+
+  MockNetwork network;
+  std::map<Period, Fetched> published;
+  Period present{1};
+  Period oldest{1};
+  bool in_use = true;
+  KeyWatch watch{network.scheduler,
+                 network.random,
+                 {.port = std::bind_front(&KeyWatchTest::port, this),
+                  .present = [this] { return present; },
+                  .has_expired = [this](const Fetched& it) { return it.period < oldest; }}};
+};
+
+TEST_F(KeyWatchTest, ASessionInUseNeverWaitsAndAsksEveryMinuteOrSo) {
+  for (Duration passed{}; passed < 1h; passed += 100ms) {
+    run(100ms);
+    ASSERT_TRUE(watch.confirmed());
+  }
+  EXPECT_GE(network.quorums, 40);
+  EXPECT_LE(network.lookups, 60);
+}
+
+TEST_F(KeyWatchTest, LaterKeysEndItThoughTheyListItsInstance) {
+  publish(Period{1}, 0, kMet);
+  run(KeyWatch::kLife - 12s);
+  EXPECT_TRUE(watch.superseded());
+}
+
+TEST_F(KeyWatchTest, EarlierKeysDoNot) {
+  publish(Period{1}, 62, kOther);
+  run(10min);
+  EXPECT_TRUE(watch.confirmed());
+}
+
+TEST_F(KeyWatchTest, AnIdleSessionAsksOnlyWhenItIsUsedAgain) {
+  return_after(5min);
+  EXPECT_FALSE(watch.confirmed());
+  run(5 * MockNetwork::kLink);
+  EXPECT_TRUE(watch.confirmed());
+  EXPECT_EQ(network.lookups, 1);
+}
+
+TEST_F(KeyWatchTest, DirectoriesThatCannotBeAskedHoldItUpForThreeSeconds) {
+  network.has_capacity = false;
+  return_after(5min);
+  run(2900ms);
+  EXPECT_FALSE(watch.confirmed());
+  run(100ms);
+  EXPECT_TRUE(watch.confirmed());
+}
+
+// A thief may give its instance the id of the owner's.
+TEST_F(KeyWatchTest, AfterARolloverItFirstAsksAboutTheOldPeriod) {
+  present = Period{2};
+  publish(Period{1}, 0, kMet);
+  publish(Period{2}, 20, kMet);
+  run(KeyWatch::kLife);
+  EXPECT_TRUE(watch.superseded());
+}
+
+TEST_F(KeyWatchTest, ItGoesOnToAPeriodThatListsItsInstance) {
+  present = Period{2};
+  publish(Period{2}, 20, kMet);
+  run(KeyWatch::kLife);
+  oldest = present;
+  EXPECT_TRUE(watch.confirmed());
+  publish(Period{2}, 21, kMet);
+  run(KeyWatch::kLife);
+  EXPECT_TRUE(watch.superseded());
+}
+
+TEST_F(KeyWatchTest, AnInstanceThatIsNotListedLastsUntilTheOldPeriodExpires) {
+  present = Period{2};
+  publish(Period{2}, 20, kOther);
+  run(30min);
+  EXPECT_TRUE(watch.confirmed());
+  oldest = present;
+  network.presence = LookupResult::Outcome::kNoQuorum;
+  run(KeyWatch::kLife);
+  EXPECT_TRUE(watch.confirmed());
+  network.presence = LookupResult::Outcome::kFound;
+  run(KeyWatch::kLife);
+  EXPECT_TRUE(watch.superseded());
+}
+
+}  // namespace
+}  // namespace lh

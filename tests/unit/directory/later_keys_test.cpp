@@ -1,0 +1,82 @@
+// Descriptors of two generations of signing keys, at the seats and in lookups.
+#include "scene.h"
+#include "wire/codec.h"
+
+namespace lh {
+namespace {
+
+struct LaterKeys : testing::Test {
+  LaterKeys() {
+    for (const World::Node seat : seats) put(seat, stolen);
+  }
+
+  Bytes seal(std::uint32_t generation, Revision revision) {
+    return seal_descriptor(scene.identity.public_key(),
+                           delegate(scene.identity, scene.period(), 4h, {generation}), revision,
+                           {{{.points = {ListedPoint()}}}}, {}, scene.random);
+  }
+  bool put(World::Node seat, const Bytes& descriptor) {
+    Bytes reply;
+    scene.directory(seat)->handle(
+        wire::encode<wire::DirectoryRequest>(wire::PutDescriptor{false, descriptor}),
+        [&](const Bytes& bytes) { reply = bytes; });
+    while (reply.empty()) scene.run(10ms);
+    return std::holds_alternative<wire::Holding>(wire::decode<wire::DirectoryReply>(reply).value());
+  }
+  // The first seat misses it.
+  void supersede() {
+    for (const World::Node seat : std::span(seats).subspan(1)) EXPECT_TRUE(put(seat, owners));
+  }
+  const World::Seen& hint_from_first_seat() {
+    const wire::GetDescriptor get{{scene.period()}, scene.blinded(scene.period())};
+    scene.fate = [this](const World::Message& message) {
+      return World::Fate{.back = message.to == seats[0] ? 10ms : 200ms};
+    };
+    const auto& seen = scene.look_up({.service = scene.identity.public_key(),
+                                      .purpose = Lookup::Purpose::kHint,
+                                      .first = {{get, scene.id(seats[0])}}});
+    scene.outcome(seen);
+    return seen;
+  }
+
+  Scene scene;
+  const std::vector<World::Node> seats = scene.seats();
+  const Bytes stolen = seal(0, std::numeric_limits<Revision>::max());
+  const Bytes owners = seal(1, kRevisionsInCount);
+};
+
+TEST_F(LaterKeys, OutrankTheHighestRevisionForGood) {
+  supersede();
+  EXPECT_FALSE(put(seats[1], stolen));
+  EXPECT_TRUE(put(seats[1], seal(1, 2 * kRevisionsInCount)));
+}
+
+TEST_F(LaterKeys, AreFetchedWhateverWasFetchedBefore) {
+  const auto& before = scene.fetch();
+  ASSERT_EQ(scene.outcome(before), Scene::Outcome::kFound);
+  supersede();
+  const auto& after = scene.look_up({.service = scene.identity.public_key(),
+                                     .purpose = Lookup::Purpose::kFetch,
+                                     .floor = before.result->found});
+  ASSERT_EQ(scene.outcome(after), Scene::Outcome::kFound);
+  EXPECT_EQ(after.result->found.digest, descriptor_digest(owners));
+  EXPECT_TRUE(after.result->found.newer_than(before.result->found));
+}
+
+TEST_F(LaterKeys, ASeatThatWasDownMisleadsNobodyAndThenCopiesThem) {
+  scene.crash(seats[0]);
+  supersede();
+  scene.restart(seats[0], 0);
+  const auto& early = hint_from_first_seat();
+  ASSERT_FALSE(scene.sure(seats[0], scene.period()));
+  ASSERT_EQ(early.hints.size(), 1U);
+  EXPECT_EQ(early.hints[0].digest, descriptor_digest(owners));
+
+  scene.run(10s);
+  const auto& late = hint_from_first_seat();
+  EXPECT_EQ(late.took, 20ms);
+  EXPECT_EQ(late.hints.at(0).digest, descriptor_digest(owners));
+}
+
+}  // namespace
+}  // namespace lh
