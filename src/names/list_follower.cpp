@@ -36,16 +36,23 @@ ListFollower::ListFollower(Scheduler& scheduler, Random& random, NameStore& stor
 
 void ListFollower::follow(const std::string& label, const ServiceKey& publisher, const Done& done) {
   store_.require_room(label, Kind::kList);
+  cancel_follow(label);
   start(label, publisher, Reason::kFollow).waiting.push_back(done);
 }
 
 void ListFollower::unfollow(const std::string& label, const DiskDone& done) {
+  if (cancel_follow(label) && !store_.entries().contains(label))
+    return scheduler_.defer([done] { done(std::nullopt); });
   store_.remove(label, Kind::kList, done);
   schedules_.erase(label);
-  // Or a `follow` that is under way would bring it back.
-  for (Fetch& fetch : fetches_) {
-    if (fetch.label == label) fetch.reason = Reason::kUpdate;
-  }
+}
+
+bool ListFollower::cancel_follow(const std::string& label) {
+  const auto fetch = std::ranges::find_if(fetches_, [&](const Fetch& each) {
+    return each.label == label && each.reason == Reason::kFollow;
+  });
+  if (fetch != fetches_.end()) fetch->reason = Reason::kUpdate;
+  return fetch != fetches_.end();
 }
 
 // A fetch that is under way may have missed what was just published, so none is joined.
@@ -105,8 +112,12 @@ std::optional<ListFailure> ListFollower::store(const Fetch& fetch, const Bytes& 
       done(why ? std::optional(ListFailure{"failed", *why}) : std::nullopt);
     }
   };
-  if (!store_.put_list(fetch.label, fetch.publisher, std::get<NameList>(std::move(opened)), stored))
-    return refusal_of(ListError::kOlder);
+  NameList& list = std::get<NameList>(opened);
+  if (!store_.put_list(fetch.label, fetch.publisher, std::move(list), stored)) {
+    if (!fetch.overtaken) return refusal_of(ListError::kOlder);
+    scheduler_.defer([stored] { stored(std::nullopt); });
+  }
+  for (Fetch& other : fetches_) other.overtaken = other.overtaken || other.label == fetch.label;
   return std::nullopt;
 } catch (const Error& error) {
   // The label or the last place was taken during the fetch.

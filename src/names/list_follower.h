@@ -49,6 +49,8 @@ class ListFollower {
     Reason reason;
     std::vector<Done> waiting;
     std::shared_ptr<void> download;
+    // Another has stored a list meanwhile, so an older one is no sign of a rollback.
+    bool overtaken = false;
   };
   struct Schedule {
     explicit Schedule(Scheduler& scheduler) : next(scheduler) {}
@@ -59,6 +61,8 @@ class ListFollower {
   };
 
   Fetch& start(const std::string& label, const ServiceKey& publisher, Reason reason);
+  // Whether one was under way.
+  bool cancel_follow(const std::string& label);
   void finish(const Fetch& fetch, const std::variant<Bytes, ListFailure>& result);
   std::optional<ListFailure> store(const Fetch& fetch, const Bytes& file);
   bool is_followed(const Fetch& fetch) const;

@@ -21,7 +21,7 @@ struct Reader {
     const auto download = [this](const ServiceKey& /*publisher*/, const auto& done) {
       fetches.push_back(scheduler.now());
       auto timer = std::make_shared<Timer>(scheduler);
-      timer->start(1s, [done, given = answer] { done(given); });
+      timer->start(takes, [done, given = answer] { done(given); });
       return timer;
     };
     lists = std::make_unique<ListFollower>(scheduler, random, *store, download, 1h);
@@ -31,7 +31,7 @@ struct Reader {
   }
   // The error, or "ok".
   std::string follow() {
-    std::string outcome;
+    outcome.clear();
     lists->follow("paper", service(1),
                   [&](const auto& failure) { outcome = failure ? failure->error : "ok"; });
     scheduler.advance(1s);
@@ -42,6 +42,8 @@ struct Reader {
   ManualScheduler scheduler;
   Random random{1};
   TempFolder state;
+  Duration takes = 1s;
+  std::string outcome;
   std::variant<Bytes, ListFailure> answer = sign_list(identity(1), tips_at(2, 10));
   std::vector<Time> fetches;
   std::unique_ptr<NameStore> store;
@@ -65,6 +67,36 @@ TEST(ListFollower, AnUpdateArrivesByItselfAndAtEachStart) {
   EXPECT_EQ(reader.tips(), service(3));
   reader.scheduler.advance(1s);
   EXPECT_EQ(seen, service(4));
+}
+
+TEST(ListFollower, TheLastCommandForALabelStands) {
+  Reader reader;
+  reader.takes = 5s;
+  reader.follow();
+  reader.lists->unfollow("paper", ignore);
+  reader.scheduler.advance(5s);
+  EXPECT_EQ(reader.tips(), std::nullopt);
+
+  reader.answer = sign_list(identity(5), tips_at(6, 10));
+  reader.lists->follow("paper", service(5), [](const auto& /*failure*/) {});
+  reader.takes = 1s;
+  reader.publish(2, 10);
+  EXPECT_EQ(reader.follow(), "ok");
+  reader.scheduler.advance(5s);
+  EXPECT_EQ(reader.tips(), service(2));
+}
+
+TEST(ListFollower, AFetchThatAnUpdateOvertookRaisesNoAlarm) {
+  Reader reader;
+  reader.follow();
+  reader.takes = 5s;
+  reader.lists->refresh([] {});
+  reader.takes = 1s;
+  reader.publish(3, 11);
+  reader.lists->refresh([] {});
+  reader.scheduler.advance(6s);
+  EXPECT_EQ(reader.tips(), service(3));
+  EXPECT_FALSE(reader.lists->failure("paper"));
 }
 
 TEST(ListFollower, FetchesAtTheSameTimesWhateverNamesAreUsed) {
