@@ -102,6 +102,10 @@ void ListDownload::take_end() {
 void ListDownload::judge() {
   if (response_.stage() == Stage::kHead) return;
   if (response_.stage() == Stage::kMalformed) return end(cut_short());
+  if (response_.stage() == Stage::kComplete && response_.status() < kOk) {
+    response_ = HttpMessage(HttpMessage::Kind::kResponse);
+    return;
+  }
   if (response_.status() != kOk) {
     return end(
         ListFailure{"no_list", fmt::format("the service publishes no list: {} gave status {}",

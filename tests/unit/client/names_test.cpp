@@ -107,6 +107,11 @@ TEST(ListDownload, StopsAtTheLimitWithoutWaitingForTheEnd) {
   }
 }
 
+TEST(ListDownload, PassesOverEarlyHints) {
+  const std::string answer = "HTTP/1.1 200 OK\r\nContent-Length: 4\r\n\r\nlist";
+  EXPECT_EQ(download("HTTP/1.1 103 Early Hints\r\n\r\n" + answer), download(answer));
+}
+
 TEST(ListDownload, FailsOnAnyOtherAnswer) {
   EXPECT_THAT(download("HTTP/1.1 302 Found\r\nLocation: /\r\n\r\n"), StartsWith("no_list"));
   EXPECT_THAT(download("SSH-2.0-OpenSSH\r\n\r\n"), StartsWith("bad_list"));
