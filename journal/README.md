@@ -72,6 +72,7 @@ and what went wrong. Today's figures are under `docs/`.
 | [restarts](restarts.md) | Why a restart of the relays or of every node never ended, and where the tail of a cut goes |
 | [passes](passes.md) | Admitting visits at the guard: a shared bucket that leaked, and the lottery and price that replaced it |
 | [cuts](cuts.md) | Why a cut collapsed a large network: bursts of upkeep, and a measure of lag that missed long queues |
+| [cut-tail](cut-tail.md) | The slow visits across a cut by cause, their roofline, and what quicker hedges cost |
 | [early-data](early-data.md) | Sending a request before the rendezvous is complete |
 | [isolation](isolation.md) | Keeping one client's visits apart |
 | [session-records](session-records.md) | Resuming a session on a new circuit |

@@ -106,7 +106,7 @@ Its p99 is 2.46 s, so it still misses its goal of 2.
 | Thousands of packets a second, of 800 | 432 | 582 | 496 to 512 | 496 to 609 |
 | Of those, hosts' stems, publishing and closes | 36 | 103 | 97 to 124 | 115 to 144 |
 
-Hosts' publishing is the one rise that lasts, so it is the next thing to pace.
+Hosts' publishing is the one rise that lasts. It proved to be [for the next period](cut-tail.md#two-wrong-guesses), and not for the cut.
 
 ## What it costs, and what is left
 
