@@ -61,12 +61,18 @@ def assert_arrives_once(world, request, visit=ask):
     assert world.heard.count(request) == 1
 
 
-@pytest.mark.parametrize("size", [16, 880, 881, 20_000])
-def test_a_request_arrives_once_and_goes_early_if_it_fits(world, size):
+def goes_early(world, size=100):
+    """One that may go early does so only if its rendezvous circuit wins a race with its point."""
     before = sent_early(world)
     for _ in range(8):
         assert_arrives_once(world, os.urandom(size))
-    assert (sent_early(world) > before) == (size <= 880)
+    return sent_early(world) > before
+
+
+@pytest.mark.parametrize("size", [16, 880, 881, 20_000])
+def test_a_request_arrives_once_and_goes_early_if_it_fits(world, size):
+    eventually(lambda: goes_early(world, min(size, 880)))
+    assert size <= 880 or not goes_early(world, size)
 
 
 def test_a_service_takes_early_data_only_while_it_asks_for_it(world, lab):
@@ -75,17 +81,11 @@ def test_a_service_takes_early_data_only_while_it_asks_for_it(world, lab):
     config = host.state.parent / "host.toml"
     plain = config.read_text()
 
-    def goes_early():
-        before = sent_early(world)
-        for _ in range(8):
-            assert_arrives_once(other, os.urandom(100))
-        return sent_early(world) > before
-
-    assert not goes_early()
+    assert not goes_early(other)
     for text, early in ((plain + "early-data = true\n", True), (plain, False)):
         config.write_text(text)
         host.signal(signal.SIGHUP)
-        eventually(lambda: goes_early() == early)
+        eventually(lambda: goes_early(other) == early)
 
 
 def test_a_closed_port_is_still_refused(world):
@@ -137,9 +137,12 @@ def test_the_http_proxy_sends_a_get_early_but_not_a_post(world):
         login = ["--proxy-user", f"{next(users).decode()}:x"]
         return world.client.curl(f"http://{world.host.address}/", *login, *options, http=True)
 
-    before = sent_early(world)
-    assert [fetch().stdout for _ in range(8)] == [b"hello"] * 8
+    def a_get_goes_early():
+        before = sent_early(world)
+        assert [fetch().stdout for _ in range(8)] == [b"hello"] * 8
+        return sent_early(world) > before
+
+    eventually(a_get_goes_early)
     after = sent_early(world)
-    assert after > before
     assert [fetch("--fail", "--data", "").returncode for _ in range(4)] == [0] * 4
     assert sent_early(world) == after
