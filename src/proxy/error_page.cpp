@@ -88,4 +88,14 @@ std::string wrong_port_response() {
   return response_head(kInfo, "", body.size()) + body;
 }
 
+std::string in_doubt_response() {
+  constexpr FaultInfo kInfo{
+      .name = "in_doubt", .http_status = 502, .title = "Your request may have arrived"};
+  const std::string body =
+      page(kInfo, "",
+           paragraph("The connection broke after the request was sent, and before any answer.") +
+               paragraph("Check on the site whether it took effect before you send it again."));
+  return response_head(kInfo, "", body.size()) + body;
+}
+
 }  // namespace lh

@@ -102,9 +102,8 @@ std::unique_ptr<Pipe> HttpProxy::filter(std::unique_ptr<Pipe> application, Bytes
   const Bytes rest = std::move(input);
   input.clear();
   // Programs send any request again if a kept connection ends with no response, even a payment.
-  const Failure lost{.fault = Fault::kRendezvousFailed,
-                     .detail = "The service may have got the request, but gave no answer."};
-  Bytes if_unanswered = reuse.is_kept && !is_safe() ? refusal(lost) : Bytes();
+  Bytes if_unanswered =
+      reuse.is_kept && !is_safe() ? copy_of(bytes_of(in_doubt_response())) : Bytes();
   return std::make_unique<HttpExchange>(std::move(application), std::move(request_), unsent, rest,
                                         std::move(reuse), std::move(if_unanswered));
 }

@@ -179,6 +179,7 @@ def test_a_post_that_is_lost_on_a_kept_connection_is_not_sent_again(lab, network
     curl = ["curl", "-qs", *proxy, url, "--next", *proxy, "-i", "-d", "pay=1", url]
     output = subprocess.run(curl, capture_output=True, timeout=PATIENCE).stdout
     assert output.startswith(b"mineHTTP/1.1 502 ") and len(posts) == 1
+    assert b"Lanternhouse-Error: in_doubt" in output
     eventually(lambda: own.status()["streams"] == 0, "the end of a stream that was left open")
 
 

@@ -7,7 +7,7 @@
 namespace lh {
 
 // An application that moves at most `piece` bytes at a time, and blocks every other write.
-struct FakePipe final : Pipe {
+struct FakePipe : Pipe {
   Transfer read(MutableBytes into) override {
     const std::size_t size = std::min({into.size(), unread.size(), piece});
     std::copy_n(unread.begin(), size, into.begin());

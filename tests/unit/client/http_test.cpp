@@ -128,6 +128,28 @@ TEST(HttpProxy, AConnectionIsKeptIfTheApplicationAsksAndStillGetsOneResponse) {
   }
 }
 
+TEST(HttpProxy, APostThatIsLostOnAKeptConnectionIsInDoubt) {
+  const auto told_of_loss = [](const std::string& method) {
+    struct Application : FakePipe {
+      explicit Application(std::string& told) : told(told) {}
+      Transfer write(ByteSpan bytes) override {
+        told += text_of(bytes);
+        return {Transfer::kDone, bytes.size()};
+      }
+      std::string& told;
+    };
+    std::string told;
+    HttpProxy proxy;
+    proxy.reuse.is_kept = true;
+    Heard heard = feed(proxy, head(method, kKeepAlive));
+    proxy.filter(std::make_unique<Application>(told), heard.left, 0).reset();
+    return told;
+  };
+  EXPECT_THAT(told_of_loss("POST"), StartsWith("HTTP/1.1 502 "));
+  EXPECT_THAT(told_of_loss("POST"), HasSubstr("\r\nLanternhouse-Error: in_doubt\r\n"));
+  EXPECT_EQ(told_of_loss("GET"), "");
+}
+
 TEST(HttpProxy, NoConnectionIsKeptAfterAResponseWhoseEndProgramsDispute) {
   for (const char* response :
        {"HTTP/1.1 205 Reset\r\nContent-Length: 2\r\n\r\nhi",
