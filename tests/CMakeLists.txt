@@ -28,6 +28,13 @@ foreach(name ${folders})
   endforeach()
 endforeach()
 
+# Lets a test watch every courier that Origin::courier makes.
+set(courier
+  _ZN2lh6Origin7courierENS_6ColourESt8functionIFSt10unique_ptrINS_7CircuitESt14default_deleteIS4_EERKNS_6TaggedINS_8NodeRoleELm32EEEEE)
+set_source_files_properties(unit/simulate/host_couriers_test.cpp PROPERTIES
+  COMPILE_DEFINITIONS LH_COURIER="${courier}" SKIP_PRECOMPILE_HEADERS ON)
+target_link_options(simulate_test PRIVATE -Wl,--wrap=${courier})
+
 # The key agreements of a build that has no AWS-LC. These objects take the place of the layer's.
 add_executable(crypto_fallback_test unit/crypto/dh_test.cpp unit/crypto/kem_test.cpp
                ../src/crypto/dh.cpp ../src/crypto/kem_openssl.cpp)

@@ -7,7 +7,7 @@
 namespace lh {
 
 // Carries requests to directories. All that one courier carries can be linked by the relay before
-// them, so one serves a single lookup, or a single seat of one publication.
+// them, so one serves a single lookup of a client, or a single seat of one service.
 class Courier {
  public:
   // Nothing if the directory could not be reached, or did not answer within about 10 s.

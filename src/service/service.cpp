@@ -59,7 +59,7 @@ Service::Service(HostCommons& commons, const Identity& identity, const ServiceCo
       origin_(commons.origin),
       identity_(identity),
       membership_(new_instance(commons, identity.key()), config),
-      siblings_(origin_, upkeep_.publishers.rings(), upkeep_.watch, identity_, membership_),
+      siblings_(origin_, upkeep_.publishers.rings(), couriers_, upkeep_.watch, identity_, membership_),
       sessions_(origin_.loop(), origin_.workers(), origin_.random(), commons.sessions),
       reception_(origin_, identity.key(), sessions_),
       network_(origin_, colour_of(identity.key())),
@@ -106,7 +106,7 @@ Publisher::Options Service::publishing() {
               [this](Period period) {
                 return identity_.delegation(period, origin_.roster()->parameters().period);
               },
-          .courier = [this] { return origin_.courier(colour_of(key())); },
+          .courier = [this] { return couriers_.for_publication(); },
           .may_revise = [this] { return retirement() || membership_.may_publish(); },
           .superseded_by =
               [this](const Certificate& rival) {

@@ -143,6 +143,7 @@ class Service {
   // As `on_revocations` last gave them.
   Revocations::List revoked_;
   Membership membership_;
+  SeatCouriers couriers_{origin_.loop(), [this] { return origin_.courier(colour_of(key())); }};
   Siblings siblings_;
   StreamGate gate_{origin_.loop(), [this] { return is_list_fresh(); }};
   Sessions sessions_;

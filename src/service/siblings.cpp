@@ -42,10 +42,11 @@ bool may_lack_news(const Membership& membership, const Membership::Sibling& sibl
 
 }  // namespace
 
-Siblings::Siblings(Origin& origin, RosterRings& rings, WatchPace& pace, const Identity& identity,
+Siblings::Siblings(Origin& origin, RosterRings& rings, SeatCouriers& couriers, WatchPace& pace, const Identity& identity,
                    Membership& membership)
     : origin_(origin),
       rings_(rings),
+      couriers_(couriers),
       pace_(pace),
       identity_(identity),
       membership_(membership),
@@ -197,7 +198,7 @@ void Siblings::look_up() {
     const auto delegation =
         identity_.delegation(periods.front(), origin_.roster()->parameters().period);
     lookup_ = std::make_unique<Lookup>(
-        origin_.loop(), origin_.random(), rings_, origin_.courier(colour_),
+        origin_.loop(), origin_.random(), rings_, couriers_.for_lookup(),
         Lookup::Request{
             .service = identity_.key(),
             .client_key = delegation ? std::optional(host_reader(*delegation)) : std::nullopt,

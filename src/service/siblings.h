@@ -1,6 +1,7 @@
 #pragma once
 
 #include "directory/lookup.h"
+#include "directory/seat_couriers.h"
 #include "service/desk.h"
 #include "service/identity.h"
 #include "service/sibling_check.h"
@@ -13,7 +14,7 @@ namespace lh {
 class Siblings {
  public:
   // All must outlive it.
-  Siblings(Origin& origin, RosterRings& rings, WatchPace& pace, const Identity& identity,
+  Siblings(Origin& origin, RosterRings& rings, SeatCouriers& couriers, WatchPace& pace, const Identity& identity,
            Membership& membership);
 
   // Nothing is sent before this, which comes with the service's turn to start.
@@ -86,6 +87,7 @@ class Siblings {
 
   Origin& origin_;
   RosterRings& rings_;
+  SeatCouriers& couriers_;
   WatchPace& pace_;
   const Identity& identity_;
   Membership& membership_;
