@@ -260,43 +260,48 @@ void GuardWatch::probe(const NodeId& guard) {
   health.resting = health.put_off = false;
   const Colour colour = relay->colour;
   const auto round_trip = links_.round_trip(guard);
-  const Duration usual = round_trip ? 500ms + 4 * *round_trip : 2s;
+  const Duration usual = round_trip ? StallCheck::patience(*round_trip) : 2s;
   health.timer.start(
       usual + std::min(idle_spread(*roster_.current()) / kGracesInSpread, kLongestGrace),
       [this, &health, colour, guard] {
-        health.overdue = !health.failed && !is_behind_queue(guard);
+        health.overdue = !health.failed && !stalls_.is_behind_queue(guard);
         if (health.overdue) try_standby(colour);
       });
-  links_.probe(peer_of(*relay), lifetime_.guard([this, guard, colour, &health](bool alive) {
-    const bool was_outrun = health.failed && health.overdue;
-    set_failed(health, !alive);
-    if (alive) {
-      health_.erase(guard);
-      if (was_outrun) on_returned(guard);
-      return outrun(colour);
-    }
-    health.probing = health.overdue = false;
-    if (any_overdue(colour)) try_standby(colour);
-    health.pause = health.pause == 0s ? std::max<Duration>(spread_() / kFirstPauseInSpread, 250ms)
-                                      : std::min(2 * health.pause, longest_pause());
-    health.put_off = is_idle(colour);
-    // Spread out, or all who lost a guard together would come back to it together.
-    health.timer.start(
-        random_.between(health.pause / 2, health.pause) + draw_rest(colour).value_or(0s),
-        [this, guard] { probe(guard); });
-  }));
+  links_.probe(
+      peer_of(*relay), lifetime_.guard([=, this, &health, asked = scheduler_.now()](bool alive) {
+        // A stall can outlast the link, so the guard is judged by the next dial.
+        if (!alive && stalls_.forget_queue(guard)) {
+          health.overdue = false;
+          return probe(guard);
+        }
+        const bool was_outrun = health.failed && health.overdue;
+        set_failed(health, !alive);
+        if (alive) {
+          health_.erase(guard);
+          if (was_outrun) on_returned(guard);
+          return outrun(colour, (scheduler_.now() - asked) / (round_trip ? 1 : 2));
+        }
+        health.probing = health.overdue = false;
+        if (any_overdue(colour)) try_standby(colour);
+        health.pause = health.pause == 0s
+                           ? std::max<Duration>(spread_() / kFirstPauseInSpread, 250ms)
+                           : std::min(2 * health.pause, longest_pause());
+        health.put_off = is_idle(colour);
+        // Spread out, or all who lost a guard together would come back to it together.
+        health.timer.start(
+            random_.between(health.pause / 2, health.pause) + draw_rest(colour).value_or(0s),
+            [this, guard] { probe(guard); });
+      }));
 }
 
-bool GuardWatch::is_behind_queue(const NodeId& guard) const {
-  const auto found = queued_until_.find(guard);
-  return found != queued_until_.end() && scheduler_.now() < found->second;
+bool GuardWatch::is_overdue(const NodeId& guard) const {
+  const auto found = health_.find(guard);
+  return found != health_.end() && found->second.overdue && !found->second.failed;
 }
 
 bool GuardWatch::any_overdue(Colour colour) const {
-  return std::ranges::any_of(pinned(colour).pins, [this](const auto& pin) {
-    const auto found = health_.find(pin.id);
-    return found != health_.end() && found->second.overdue && !found->second.failed;
-  });
+  return std::ranges::any_of(pinned(colour).pins,
+                             [this](const auto& pin) { return is_overdue(pin.id); });
 }
 
 // A standby takes over well before the link itself is given up, but only if it answers first. In a
@@ -307,11 +312,15 @@ void GuardWatch::try_standby(Colour colour) {
   if (next != nullptr && !rest_before_dial(next->id)) probe(next->id);
 }
 
-void GuardWatch::outrun(Colour colour) {
+// Another guard has answered with that round trip. If it is late too, the queue may be this node's.
+void GuardWatch::outrun(Colour colour, Duration round_trip) {
   for (const auto& pin : pinned(colour).pins) {
-    const auto found = health_.find(pin.id);
-    if (found != health_.end() && found->second.overdue && !is_behind_queue(pin.id))
-      set_failed(found->second, true);
+    const RelayInfo* relay = find(pin.id);
+    if (relay == nullptr || !is_overdue(pin.id) || stalls_.is_behind_queue(pin.id)) continue;
+    if (stalls_.is_late(pin.id, round_trip)) return try_standby(colour);
+    stalls_.blame_unless_stalled(peer_of(*relay), [this, guard = pin.id] {
+      if (is_overdue(guard)) set_failed(health_.at(guard), true);
+    });
   }
 }
 

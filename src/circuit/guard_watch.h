@@ -4,7 +4,7 @@
 #include <set>
 
 #include "circuit/pins.h"
-#include "link/links.h"
+#include "circuit/stall_check.h"
 #include "roster/view.h"
 
 namespace lh {
@@ -66,10 +66,7 @@ class GuardWatch {
   // It answers, but reaches no vanguard. It counts as failed until this is taken back.
   void set_cut_off(const NodeId& guard, bool cut_off);
   bool is_cut_off(const NodeId& guard) const { return cut_off_.contains(guard); }
-  // Its link has a queue, behind which TCP can stall. For that long, only the link's end fails it.
-  void expect_silence(const NodeId& guard, Duration length) {
-    queued_until_[guard] = scheduler_.now() + length;
-  }
+  StallCheck& stalls() { return stalls_; }
   // For that long, any other that is up and answers is better.
   void pass_over(const NodeId& guard, Duration length);
   bool is_passed_over(const NodeId& guard) const { return passed_over_.contains(guard); }
@@ -102,14 +99,14 @@ class GuardWatch {
   const RelayInfo* best(Colour colour, const Silent& silent) const;
   std::uint32_t first_weight(const RelayInfo& guard) const;
   bool is_idle(Colour colour) const;
-  bool is_behind_queue(const NodeId& guard) const;
+  bool is_overdue(const NodeId& guard) const;
   bool any_overdue(Colour colour) const;
   bool is_spared(const RelayInfo& guard) const;
   void rest_if_unlinked();
   [[nodiscard]] bool rest_before_dial(const NodeId& guard);
   void probe(const NodeId& guard);
   void try_standby(Colour colour);
-  void outrun(Colour colour);
+  void outrun(Colour colour, Duration round_trip);
   void set_failed(Health& health, bool failed);
 
   Scheduler& scheduler_;
@@ -124,7 +121,7 @@ class GuardWatch {
   // Only guards that are being probed or have failed.
   std::map<NodeId, Health> health_;
   std::set<NodeId> cut_off_;
-  std::map<NodeId, Time> queued_until_;
+  StallCheck stalls_{scheduler_, links_};
   std::map<NodeId, Timer> passed_over_;
   std::uint32_t capacity_ = 0;
   mutable std::map<NodeId, std::uint32_t> first_weights_;

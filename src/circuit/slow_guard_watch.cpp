@@ -7,15 +7,12 @@
 namespace lh {
 namespace {
 
-// In cells a second. The floor is a tenth of what a relay needs to become pinnable, and the least
-// load fills no line that a host can work on.
+// In cells a second: a tenth of what a relay needs to become pinnable.
 constexpr double kFloor = 100;
-constexpr double kLeastLoad = 20;
-constexpr Duration kLate = 500ms;
+constexpr Duration kLate = StallCheck::kLate;
 constexpr Duration kSlowFor = 1s;
 // Samples that are further apart are no run.
 constexpr Duration kLongestGap = 10s;
-constexpr Duration kQueueLasts = 20s;
 // A standby that is any later may be behind the same queue: this host's, or the whole network's.
 constexpr Duration kPrompt = 150ms;
 // For TCP's slow start.
@@ -28,48 +25,43 @@ constexpr Duration kLongestHold = 10min;
 
 }  // namespace
 
-bool SlowGuardWatch::is_late(const NodeId& guard, Duration taken) const {
-  return taken > context_.links.quickest(guard).value_or(taken) + kLate;
-}
-
 void SlowGuardWatch::timed(const NodeId& guard, Duration taken) {
-  const bool late = is_late(guard, taken);
-  if (sample(guard, late) >= kLeastLoad && late) guards_.expect_silence(guard, kQueueLasts);
+  const bool late = guards_.stalls().is_late(guard, taken);
+  if (late) guards_.stalls().note_late(guard);
+  sample(guard, late);
 }
 
 void SlowGuardWatch::overdue(const NodeId& guard, Duration owed) {
-  if (!is_late(guard, owed)) return;
+  if (!guards_.stalls().is_late(guard, owed)) return;
   // If other cells still come, the answer is in a queue.
   const bool speaks = context_.links.quiet_for(guard) < kLate / 2;
-  speaks ? timed(guard, owed) : void(sample(guard, true));
+  speaks ? timed(guard, owed) : sample(guard, true);
 }
 
-// Returns the cells a second that it has lately carried, both ways together.
-double SlowGuardWatch::sample(const NodeId& guard, bool late) {
+void SlowGuardWatch::sample(const NodeId& guard, bool late) {
   const Time now = context_.loop.now();
   Record& record = records_[guard];
   const Duration gap = now - std::exchange(record.sampled, now);
-  const std::uint64_t before = std::exchange(record.carried, context_.links.carried(guard));
-  // A new link counts from 0.
-  const auto cells = static_cast<double>(record.carried - (before <= record.carried ? before : 0));
-  record.cells.count(now, cells * in_seconds(kRateMemory) / in_seconds(std::max(gap, kRateMemory)));
-  const double rate = record.cells.per_second(now);
-
-  if (!late || rate >= kFloor) {
+  if (!late || context_.links.load(guard).cells >= kFloor) {
     record.slow_since.reset();
   } else if (!record.slow_since || gap > kLongestGap) {
     record.slow_since = now;
   } else if (record.outdone > *record.slow_since) {
     // Until then, a late answer may have waited in this host.
-    if (now < record.outdone + kLate) return rate;
+    if (now < record.outdone + kLate) return;
     record.outdone = {};
-    if (standby_for(guard) == nullptr) return rate;
-    log::info("a guard carries too little, so a standby takes its place for a while");
-    hold_down(guard);
+    if (standby_for(guard) == nullptr) return;
+    guards_.stalls().blame_unless_stalled(peer_of(*guards_.find(guard)),
+                                          lifetime_.guard([this, guard] { leave(guard); }));
   } else if (now >= *record.slow_since + kSlowFor && !trial_gap_.running()) {
     try_standby(guard);
   }
-  return rate;
+}
+
+void SlowGuardWatch::leave(const NodeId& guard) {
+  if (!records_.at(guard).slow_since || standby_for(guard) == nullptr) return;
+  log::info("a guard carries too little, so a standby takes its place for a while");
+  hold_down(guard);
 }
 
 const RelayInfo* SlowGuardWatch::standby_for(const NodeId& guard) const {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "base/rate.h"
 #include "circuit/circuit.h"
 #include "circuit/guard_watch.h"
 
@@ -22,10 +21,7 @@ class SlowGuardWatch {
   void returned(const NodeId& guard);
 
  private:
-  static constexpr Duration kRateMemory = 2s;
   struct Record {
-    std::uint64_t carried = 0;
-    Rate cells{kRateMemory};
     Time sampled;
     // The present run of late answers under the floor.
     std::optional<Time> slow_since;
@@ -36,8 +32,8 @@ class SlowGuardWatch {
     Time held_until;
   };
 
-  bool is_late(const NodeId& guard, Duration taken) const;
-  double sample(const NodeId& guard, bool late);
+  void sample(const NodeId& guard, bool late);
+  void leave(const NodeId& guard);
   const RelayInfo* standby_for(const NodeId& guard) const;
   void try_standby(const NodeId& guard);
   void send_burst(const NodeId& guard, const RelayInfo& standby, Duration limit);

@@ -60,7 +60,6 @@ class Link final : public Flight::Member, public std::enable_shared_from_this<Li
   void list_holders(std::vector<Holder>& holders);
   bool unused() const { return channels_.empty() && probes_.empty(); }
   Time last_heard() const { return last_heard_; }
-  std::uint64_t carried() const { return carried_; }
 
  private:
   friend class Channel;
@@ -91,6 +90,7 @@ class Link final : public Flight::Member, public std::enable_shared_from_this<Li
 
   void await_cells();
   void read();
+  void count_carried(std::size_t cells);
   bool receive(MutableBytes cell);
   bool receive_open(std::uint32_t id, std::uint8_t topic, CellBody body);
   bool may_follow(std::uint32_t id);
@@ -161,7 +161,8 @@ class Link final : public Flight::Member, public std::enable_shared_from_this<Li
 
   Timer silence_;
   Time last_heard_;
-  std::uint64_t carried_ = 0;
+  // See Links::Load.
+  Rate carried_{2s};
   Time asked_at_;
   Time pinged_at_;
   // Of a ping that samples the lag.

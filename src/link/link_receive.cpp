@@ -25,12 +25,12 @@ void Link::read() {
   bool first = true;
   const bool fine = stream_->read(links_.scratch(), [&](MutableBytes cells) {
     links_.traffic_.received += cells.size();
-    carried_ += cells.size() / kCellSize;
     if (std::exchange(first, false)) {
       heard();
       // Talking does not make what a peer leaves unread any younger.
       if (!stream_->blocked()) buffered_since_ = last_heard_;
     }
+    count_carried(cells.size() / kCellSize);
     for (; cells.size() >= kCellSize; cells = cells.subspan(kCellSize)) {
       const MutableBytes cell = cells.first(kCellSize);
       if (!(traced ? receive_traced(cell) : receive(cell)) || closed_) return false;
@@ -40,6 +40,10 @@ void Link::read() {
   if (!fine || notices_.size() > kMostNotices) return close();
   count_buffers();
   links_.keep_to_budget();
+}
+
+void Link::count_carried(std::size_t cells) {
+  if (!links_.identity_) carried_.count(last_heard_, static_cast<double>(cells));
 }
 
 bool Link::receive(MutableBytes cell) {
@@ -135,7 +139,7 @@ bool Link::receive_notice(Notice notice) {
   }
   if (notice.cells > Window::kMost - channel->credit_) return false;
   channel->credit_ += notice.cells;
-  carried_ += notice.cells;
+  count_carried(notice.cells);
   join_lane(*channel);
   return true;
 }

@@ -127,9 +127,14 @@ void Links::probe_in_turn(const Peer& peer, std::function<void(bool)> done) {
 
 void Links::probe_address(const NodeId& id, const Endpoint& address,
                           std::function<void(bool)> done) {
-  Link* link = add_link(id);
+  probe_afresh({id, {address}}, std::move(done));
+}
+
+void Links::probe_afresh(const Peer& peer, std::function<void(bool)> done) {
+  const std::vector<Endpoint> addresses = allowed_addresses(peer);
+  Link* link = addresses.empty() ? nullptr : add_link(peer.id);
   if (link == nullptr) return loop_.defer(lifetime_.guard([done] { done(false); }));
-  link->dial({address});
+  link->dial(addresses);
   link->probe([weak = link->weak_from_this(), done = std::move(done)](bool alive) {
     if (const auto used = weak.lock()) used->close();
     done(alive);
@@ -155,9 +160,11 @@ void Links::time_answer(const NodeId& id, Duration taken) {
   if (Link* link = established_link(id)) link->time_answer(taken);
 }
 
-std::uint64_t Links::carried(const NodeId& id) const {
+Links::Load Links::load(const NodeId& id) const {
   const Link* link = established_link(id);
-  return link != nullptr ? link->carried() : 0;
+  if (link == nullptr) return {};
+  return {link->carried_.per_second(loop_.now()), link->carried_.per_second(link->last_heard()),
+          std::max(link->stream_->socket().progress().round_trip - link->quickest(), 0ns)};
 }
 
 std::optional<Duration> Links::quiet_for(const NodeId& id) const {

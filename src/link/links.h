@@ -93,6 +93,8 @@ class Links {
   Callback<const NodeId&> on_broken;
   // A probe on a new connection to the given address, which shows that others can dial it.
   void probe_address(const NodeId& id, const Endpoint& address, std::function<void(bool)> done);
+  // The same at any address of that peer. It has no effect on the link that is in use.
+  void probe_afresh(const Peer& peer, std::function<void(bool)> done);
 
   // The smoothed and the least round trip to a peer, if there is an open link to it.
   std::optional<Duration> round_trip(const NodeId& id) const;
@@ -101,8 +103,15 @@ class Links {
   void time_answer(const NodeId& id, Duration taken);
   // How long ago anything came from a peer, if there is an open link to it.
   std::optional<Duration> quiet_for(const NodeId& id) const;
-  // The cells that a peer has sent on its open link, and those for which it has given credit.
-  std::uint64_t carried(const NodeId& id) const;
+  // Of an origin's open link, or else zeros.
+  struct Load {
+    // A second: those that the peer sends, and those for which it gives credit.
+    double cells = 0;
+    double cells_when_heard = 0;
+    // How far TCP's own round trip is above the quickest.
+    Duration queue{};
+  };
+  Load load(const NodeId& id) const;
 
   // See Lag, or the wait for the window if that is longer; 0 while most cells are bulk. It is
   // measured only while somebody keeps asking.

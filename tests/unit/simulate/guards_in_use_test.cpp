@@ -1,10 +1,10 @@
 // Which of a host's guards carry its visits.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "circuit/pins_file.h"
 #include "director.h"
 #include "report.h"
+#include "support/setting.h"
 
 namespace lh::sim {
 namespace {
@@ -106,17 +106,48 @@ TEST_F(GuardsInUse, VisitorsWhoFillTheHostsThinLineDoNotMoveIt) {
   }
 }
 
-// A known issue: the promise is expected to fail.
-TEST_F(GuardsInUse, DownloadsCanSilenceTheGuardOfAHostOnAVeryThinLine) {
+TEST_F(GuardsInUse, DownloadsThatFillALongQueueOnTheHostsLineDoNotMoveIt) {
   scenario_.traffic[0].sizes = {1'000'000};
   scenario_.traffic[0].rate = 1;
   scenario_.machines[2].hardware.longest_queue = 2s;
-  for (std::uint64_t seed = 1; seed <= 40 && log_.empty(); ++seed) {
+  for (std::uint64_t seed = 1; seed <= setting("LH_SCHEDULES", 6); ++seed) {
     start(seed);
     host().machine.set_line({.up_mbit = 0.5});
     finish();
+    EXPECT_THAT(log_, testing::IsEmpty()) << seed;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(log_, testing::IsEmpty()), "a guard");
+}
+
+// The cut stands for a run of losses in a full queue, which chance seldom gives. After it the line
+// is clear, while TCP goes on waiting.
+TEST_F(GuardsInUse, AConnectionThatBacksOffOnALoadedLineDoesNotMoveIt) {
+  scenario_.traffic[0].sizes = {1'000'000};
+  scenario_.traffic[0].rate = 1;
+  scenario_.machines[2].hardware.longest_queue = 250ms;
+  for (const Duration losses : {1500ms, 2000ms, 2500ms}) {
+    start(1);
+    host().machine.set_line({.up_mbit = 2});
+    cast_->fabric.run_until(cast_->zero + 8s);
+    host().machine.cut();
+    cast_->fabric.run_until(cast_->zero + 8s + losses);
+    host().machine.mend();
+    cast_->fabric.run_until(cast_->zero + 20s);
+    EXPECT_THAT(log_, testing::IsEmpty()) << losses / 1ms;
+  }
+}
+
+TEST_F(GuardsInUse, OneThatDiesOnALoadedLineIsStillLeft) {
+  scenario_.traffic[0].sizes = {1'000'000};
+  scenario_.traffic[0].rate = 1;
+  for (const auto& [mbit, queue, within] : {std::tuple{2.0, 250ms, 4s}, {0.5, 2000ms, 25s}}) {
+    scenario_.machines[2].hardware.longest_queue = queue;
+    start(1);
+    host().machine.set_line({.up_mbit = mbit});
+    cast_->fabric.run_until(cast_->zero + 8s);
+    guard(0).node.machine.cut();
+    cast_->fabric.run_until(cast_->zero + 8s + within);
+    EXPECT_THAT(log_, testing::Contains("a guard does not answer")) << queue / 1ms;
+  }
 }
 
 TEST_F(GuardsInUse, VisitorsWhoFillTheHostsProcessorDoNotMoveIt) {
