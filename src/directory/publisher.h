@@ -52,6 +52,9 @@ class Publisher {
   void set_contents(DescriptorContents contents, Readers readers = std::nullopt);
   // For the next revision, whenever that comes.
   void amend(DescriptorContents contents, Readers readers);
+  // A lookup has found that revision, and its contents have been merged. A first descriptor of that
+  // period counts from there, and so need not be sent twice.
+  void note_found(Period period, Revision revision) { found_ = {period, revision}; }
   bool stopped() const { return !contents_; }
   // Publishes nothing more until the next `set_contents`.
   void stop();
@@ -122,6 +125,7 @@ class Publisher {
   std::optional<DescriptorContents> contents_;
   Readers readers_;
   std::map<Period, Volume> volumes_;
+  std::pair<Period, Revision> found_;
   std::vector<Waiter> waiters_;
   std::optional<Status> reported_;
   RosterView::Subscription subscription_;

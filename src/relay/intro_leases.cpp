@@ -21,20 +21,36 @@ wire::IntroUnheard unheard(Duration lease) {
 
 }  // namespace
 
+IntroLeases::IntroLeases(Scheduler& scheduler, std::size_t most)
+    : scheduler_(scheduler), most_(most), blind_(scheduler) {
+  stay_blind(scheduler.now(), scheduler.now() + kShortest);
+}
+
 Duration IntroLeases::term() const { return std::clamp(spread(), kShortest, wire::kLongestLease); }
 
 void IntroLeases::grant(const wire::IntroToken& token, Parting parting) {
   const Time now = scheduler_.now();
-  if (leases_.size() >= most_ && !leases_.contains(token)) {
-    blind_at_ = now;
-    return;
-  }
+  if (leases_.size() >= most_ && !leases_.contains(token)) return stay_blind(now, now + term());
   Lease& lease = leases_.try_emplace(token, scheduler_).first->second;
   lease.parting = parting;
   lease.granted = now;
   if (parting == Parting::kWithdrawn) return run(token, now + kReplacedWithin);
   const Time until = now + (parting == Parting::kFaltering ? wire::kLongestLease : term());
   run(token, lease.end.running() ? std::max(until, lease.end.deadline()) : until);
+}
+
+std::optional<Time> IntroLeases::renewal(Time granted, std::uint64_t refused) const {
+  const Time until = scheduler_.now() + kShortest;
+  if (refusals() == refused || until > granted + wire::kLongestLease) return std::nullopt;
+  return until;
+}
+
+// The term is read again at the end, since a relay starts before it knows the network's size.
+void IntroLeases::stay_blind(Time since, Time until) {
+  blind_.start_at(until, [this, since, refused = refusals()] {
+    if (scheduler_.now() < since + term()) return stay_blind(since, since + term());
+    if (const auto renewed = renewal(since, refused)) stay_blind(since, *renewed);
+  });
 }
 
 void IntroLeases::run(const wire::IntroToken& token, Time until) {
@@ -44,9 +60,7 @@ void IntroLeases::run(const wire::IntroToken& token, Time until) {
       leases_.erase(token);
       return;
     }
-    const Time renewed = scheduler_.now() + kShortest;
-    if (refusals() != refused && renewed <= lease.granted + wire::kLongestLease)
-      return run(token, renewed);
+    if (const auto renewed = renewal(lease.granted, refused)) return run(token, *renewed);
     for (auto [it, end] = watchers_.equal_range(token); lease.parting && it != end; ++it)
       tell(*it->second.hop, wire::IntroGone{Why::kLapsed});
     if (lease.parting && scheduler_.now() < lease.granted + kReplacedWithin) {
@@ -67,7 +81,7 @@ void IntroLeases::answer(const wire::IntroToken& token, std::unique_ptr<Hop> vis
   const auto lease = leases_.find(token);
   if (lease == leases_.end()) {
     // There is no lease whose end could be told, so this visitor has to ask again.
-    if (scheduler_.now() < blind_at_ + term()) return tell(*visitor, unheard(term()));
+    if (blind_.running()) return tell(*visitor, unheard(term()));
     tell(*visitor, wire::IntroGone{Why::kLapsed});
   } else if (lease->second.parting == Parting::kWithdrawn) {
     tell(*visitor, wire::IntroGone{Why::kWithdrawn});

@@ -21,8 +21,7 @@ class IntroLeases {
   static constexpr std::size_t kMostWatchers = 8192;
   static constexpr Duration kLongestWatch = 15s;
 
-  IntroLeases(Scheduler& scheduler, std::size_t most)
-      : scheduler_(scheduler), most_(most), blind_at_(scheduler.now()) {}
+  IntroLeases(Scheduler& scheduler, std::size_t most);
 
   // Over how long this network's nodes spread their repairs. No lease is shorter.
   std::function<Duration()> spread = [] { return 0s; };
@@ -57,14 +56,16 @@ class IntroLeases {
   };
 
   Duration term() const;
+  std::optional<Time> renewal(Time granted, std::uint64_t refused) const;
+  void stay_blind(Time since, Time until);
   void run(const wire::IntroToken& token, Time until);
 
   Scheduler& scheduler_;
   const std::size_t most_;
   std::map<wire::IntroToken, Lease> leases_;
   std::multimap<wire::IntroToken, Watcher> watchers_;
-  // A circuit may have broken unrecorded as late as this: before a start, or with no room.
-  Time blind_at_;
+  // The lease of all circuits that may have broken unrecorded: before a start, or with no room.
+  Timer blind_;
 };
 
 }  // namespace lh

@@ -288,9 +288,19 @@ void PointSet::announce(bool waited) {
     listed_ = std::move(ready);
     start_.reset();
   } else if (!gather_.running()) {
-    gather_.start(kGather, [this] { announce(true); });
+    gather_.start(kGather, [this] { announce(!is_worth_gathering()); });
   }
   on_change();
+}
+
+// Under strain a dial takes seconds, and a second revision costs more than all the points together.
+// It also ends the first, so a new service would be found no sooner for not waiting.
+bool PointSet::is_worth_gathering() const {
+  const auto is_coming = [](const Entry& entry) {
+    return entry.point.hopeful() && !entry.point.ever_registered();
+  };
+  return context_.network.strained() && (start_ || working(listed_) > 0) &&
+         std::ranges::any_of(points_, is_coming);
 }
 
 void PointSet::weigh_load(std::size_t introductions, const Point& point) {

@@ -75,6 +75,7 @@ class PointSet {
   void add(const NodeId& relay, Time ends);
   void give_turns();
   void announce(bool waited);
+  bool is_worth_gathering() const;
   void weigh_load(std::size_t introductions, const Point& point);
 
   PointContext context_;

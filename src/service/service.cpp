@@ -59,7 +59,8 @@ Service::Service(HostCommons& commons, const Identity& identity, const ServiceCo
       origin_(commons.origin),
       identity_(identity),
       membership_(new_instance(commons, identity.key()), config),
-      siblings_(origin_, upkeep_.publishers.rings(), couriers_, upkeep_.watch, identity_, membership_),
+      siblings_(origin_, upkeep_.publishers.rings(), couriers_, upkeep_.watch, identity_,
+                membership_),
       sessions_(origin_.loop(), origin_.workers(), origin_.random(), commons.sessions),
       reception_(origin_, identity.key(), sessions_),
       network_(origin_, colour_of(identity.key())),
@@ -70,6 +71,10 @@ Service::Service(HostCommons& commons, const Identity& identity, const ServiceCo
   admitted_ = membership_.readers();
   sessions_.set_clients(admitted_);
   siblings_.on_change = [this] { follow_membership(); };
+  siblings_.on_found = [this](const Fetched& found) {
+    note_publisher(found.contents());
+    if (found.announced) publisher_.note_found(found.period, found.revision);
+  };
   points_.on_change = [this] { follow_points(); };
   sessions_.on_health = [this] { follow_health(); };
   sessions_.guard = std::bind_front(&StreamGate::guard, &gate_);
@@ -148,12 +153,16 @@ void Service::follow_health() {
   siblings_.review_soon();
 }
 
+// Another process may have accepted hellos at the seats, which this one would not know for replays.
+void Service::note_publisher(const DescriptorContents* shown) {
+  if (shown == nullptr || shown->instances.empty() || shown->instances.front().id != instance())
+    close_seat_points();
+}
+
 bool Service::merge(const wire::Descriptor& shown) {
   const auto contents = siblings_.read(shown);
   if (retirement()) return contents && contents->retirement == retirement();
-  const bool own =
-      contents && !contents->instances.empty() && contents->instances.front().id == instance();
-  if (!own) close_seat_points();
+  note_publisher(contents ? &*contents : nullptr);
   // It is only being outbid.
   stuck_.stop();
   if (!contents) return false;

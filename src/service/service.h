@@ -113,6 +113,7 @@ class Service {
   bool has_descriptor() const;
   void shut();
   Publisher::Options publishing();
+  void note_publisher(const DescriptorContents* shown);
   bool merge(const wire::Descriptor& shown);
   Reception::Duty duty();
   void stay_alert();

@@ -42,8 +42,8 @@ bool may_lack_news(const Membership& membership, const Membership::Sibling& sibl
 
 }  // namespace
 
-Siblings::Siblings(Origin& origin, RosterRings& rings, SeatCouriers& couriers, WatchPace& pace, const Identity& identity,
-                   Membership& membership)
+Siblings::Siblings(Origin& origin, RosterRings& rings, SeatCouriers& couriers, WatchPace& pace,
+                   const Identity& identity, Membership& membership)
     : origin_(origin),
       rings_(rings),
       couriers_(couriers),
@@ -214,6 +214,7 @@ void Siblings::look_up() {
       if (contents == nullptr) return;
       hinted_ = true;
       membership_.merge(*contents);
+      on_found(hint);
       lookup_timer_.running() || !membership_.wants_lookup() ? review_soon() : end_lookup(true);
     };
     lookup_->on_done = [this](const LookupResult& result) {

@@ -14,8 +14,8 @@ namespace lh {
 class Siblings {
  public:
   // All must outlive it.
-  Siblings(Origin& origin, RosterRings& rings, SeatCouriers& couriers, WatchPace& pace, const Identity& identity,
-           Membership& membership);
+  Siblings(Origin& origin, RosterRings& rings, SeatCouriers& couriers, WatchPace& pace,
+           const Identity& identity, Membership& membership);
 
   // Nothing is sent before this, which comes with the service's turn to start.
   void start() { started_ = started_.value_or(now()); }
@@ -45,6 +45,8 @@ class Siblings {
 
   // The membership may have changed.
   Callback<> on_change;
+  // A lookup has found this, and the membership has merged it.
+  Callback<const Fetched&> on_found;
 
  private:
   using Kind = SiblingCheck::Kind;

@@ -15,6 +15,14 @@ TEST_F(IntroPointTest, AnUnknownTokenIsGoneOnlyIfThePointHasBeenThereToSee) {
   EXPECT_EQ(client.hop, nullptr);
 }
 
+TEST_F(IntroPointTest, APointThatStartsInAnOverloadWaitsForHostsAsLongAsALeaseWould) {
+  point_.leases().refusals = [count = 0U]() mutable { return ++count; };
+  clock_.advance(wire::kLongestLease - 1s);
+  EXPECT_EQ(introduce(1).replies(), "U");
+  clock_.advance(1s);
+  EXPECT_EQ(introduce(1).why_gone(), Why::kLapsed);
+}
+
 TEST_F(IntroPointTest, AVisitorIsToldWhenALeaseEndsAndWhenTheHostIsBack) {
   enrol().hop->on_closed();
   const End& client = introduce(1);

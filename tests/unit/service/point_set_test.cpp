@@ -26,6 +26,17 @@ TEST_F(PointSetTest, ListsThreePointsInOneRevision) {
   EXPECT_EQ(world_.dials, 3U);
 }
 
+TEST_F(PointSetTest, UnderStrainItWaitsForSlowDialsAndNeedsNoSecondRevision) {
+  world_.host_strained = true;
+  world_.clock.advance(1ms);
+  world_.hold_up(3s);
+  // Its next dial is not held up.
+  world_.cut(*world_.dialled.begin());
+  world_.clock.advance(8s);
+  EXPECT_EQ(working(), 3U);
+  EXPECT_EQ(service_.revisions, 1U);
+}
+
 TEST_F(PointSetTest, ABrokenCircuitNeedsNoNewDescriptor) {
   world_.clock.advance(1s);
   cut_all();
