@@ -62,18 +62,25 @@ class GuardsInUse : public testing::Test {
 // Visits that take 5 Mbit/s, through guards that weigh 20 each and send 4.
 TEST_F(GuardsInUse, AStatedCapacityIsSpreadOverAsManyAsItTakes) {
   scenario_.traffic[0].sizes = {45'000};
-  const auto median_wait = [this](double host_mbit) {
+  const auto median_wait = [this](double host_mbit, std::uint64_t seed) {
     scenario_.machines[2].host_mbit = host_mbit;
-    start(1);
+    start(seed);
     for (const std::size_t place : {0, 1}) guard(place).node.machine.set_line({.up_mbit = 4});
     // Its weight is not needed, so the host must not notice.
     guard(2).node.machine.cut();
     const Json visits = finish();
     return visits["p50_s"].is_null() ? HUGE_VAL : visits["p50_s"].get<double>();
   };
-  EXPECT_GT(median_wait(19), 2);
-  EXPECT_LT(median_wait(39), 1.3);
-  EXPECT_THAT(log_, testing::IsEmpty());
+  EXPECT_GT(median_wait(19, 1), 2);
+  // One run's depends on how its visits bunch.
+  std::vector<double> waits;
+  for (std::uint64_t seed = 1; seed <= 5; ++seed) {
+    waits.push_back(median_wait(39, seed));
+    EXPECT_THAT(log_, testing::IsEmpty()) << seed;
+  }
+  std::ranges::sort(waits);
+  EXPECT_LT(waits[2], 1.3);
+  EXPECT_LT(waits.back(), 2);
 }
 
 TEST_F(GuardsInUse, TheStandbyTakesTheShareOfASecondGuardThatDies) {
