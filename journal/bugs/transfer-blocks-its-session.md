@@ -19,6 +19,7 @@ circuits.
 in the run that we traced. The session then tries to resume, the points find the host slow, and a call that is 20 s old took that
 visit's `timeout`, though the host had spoken 7 s before. Now a call waits while its session's circuit stands, has lately stalled and gone on,
 and was heard within 20 s. After that, 1 run in 300 failed, at 29 s. There the host had left its guard and lost its points.
+That first form also said `busy` on a sign of life 20 s old, which a review caught. It now takes one of 6 s, as promised.
 
 **Cost.** A session's first transfer can still hold up its other streams for one window. After a pause of over
 2 s in a large transfer, the window takes a round trip or two to grow again.

@@ -10,6 +10,8 @@ constexpr Duration kAfterVisit = 20ms;
 constexpr Duration kLongestCall = kLongestVisit + kAfterVisit;
 // For one that waits on a session, which has no verdict of its own.
 constexpr Duration kLongestOpen = kLongestVisit - 1s;
+// A host that has been silent for longer is never called busy.
+constexpr Duration kStillAlive = 6s;
 constexpr Duration kReviewGap = 500ms;
 // A service that keeps ending its sessions must not be able to force visits without end.
 constexpr int kMostContactsForCall = 3;
@@ -35,8 +37,8 @@ void Calls::review(Call& call) {
 
 // On a session that is alive, the request or its answer is behind a transfer.
 void Calls::give_up(Call& call) {
-  const bool behind =
-      !call.unserved() && (call.contact_->takes_calls() || call.contact_->answers_late());
+  const bool behind = !call.unserved() &&
+                      (call.contact_->takes_calls() || call.contact_->answers_late(kStillAlive));
   call.fail(behind ? busy_failure(visits_.origin().random())
                    : Failure{Fault::kTimeout, visits_.trouble()});
 }

@@ -35,7 +35,9 @@ class Contact {
     return visit_ && !answers_late() ? visit_->failure_of_call(call.made_) : std::nullopt;
   }
   // Its points' silence then shows nothing, for they reach the host by the same line.
-  bool answers_late() const { return tunnel_ && tunnel_->answers_late(); }
+  bool answers_late(Duration within = kWaitForSlowHost) const {
+    return tunnel_ && tunnel_->answers_late(within);
+  }
   std::size_t streams() const { return tunnel_ ? tunnel_->streams() : 0; }
 
   void add(Call& call);

@@ -52,8 +52,8 @@ class Session final : private Line::Owner, private Stream::Owner {
   }
   void count_as_moved() { line_.count_as_moved(); }
   bool accepts_streams() const;
-  bool answers_late() const {
-    return line_.connected() && watchdog_.answers_late(scheduler_.now());
+  bool answers_late(Duration within) const {
+    return line_.connected() && watchdog_.answers_late(scheduler_.now() - within);
   }
   const wire::frame::WayBack& way_back() const { return way_back_; }
 

@@ -88,7 +88,8 @@ class ClientTunnel final : public Tunnel {
   // session. A stream that is opened within that second leaves when a circuit comes.
   bool accepts_streams() const;
   // Its circuit stands and has lately stalled and gone on, as behind a transfer on a thin line.
-  bool answers_late() const;
+  // The host was last heard `within` that time.
+  bool answers_late(Duration within) const;
   // It has points while the host may be leaving the address to another, and still be up.
   const wire::frame::WayBack& way_back() const;
   // Only while it `accepts_streams`. `already_read` is at most 64 KiB, and leaves with the request.

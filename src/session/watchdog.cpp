@@ -57,8 +57,8 @@ void Watchdog::moved(Time now) {
 
 bool Watchdog::long_lost(Time now) const { return lost_since_ && now >= *lost_since_ + kFreshLoss; }
 
-bool Watchdog::answers_late(Time now) const {
-  return false_alarms_ > 0 && now < sign_of_life_ + kFalseAlarmMemory;
+bool Watchdog::answers_late(Time heard_since) const {
+  return false_alarms_ > 0 && sign_of_life_ > heard_since;
 }
 
 bool Watchdog::reached(Time now, Time time) {

@@ -45,7 +45,7 @@ class Watchdog {
   // The search for a circuit has had setbacks, so a new visit would do better than to join it.
   bool long_lost(Time now) const;
   // The far side has lately answered after it seemed lost, so this silence may end in the same way.
-  bool answers_late(Time now) const;
+  bool answers_late(Time heard_since) const;
 
   // For a session that has ended. Whether the client was still looking for a circuit.
   bool stop_asking() { return std::exchange(asking_, false); }

@@ -99,7 +99,7 @@ TEST(Resume, AHostAnswersLateOnlyForAWhileAfterAStallThatPassed) {
     world.circuit->freeze();
     talk.visitor.write(10);
     world.clock.advance(stall);
-    const bool late = world.client->answers_late();
+    const bool late = world.client->answers_late(20s);
     world.circuit->thaw();
     return late;
   };
