@@ -116,7 +116,8 @@ Verdict verdict(const Evidence& evidence, Time now) {
   }
   if (lookup && asked_since) {
     const bool quorum = lookup->outcome == Outcome::kFound || lookup->outcome == Outcome::kNotFound;
-    return quorum ? after(0s, Fault::kOffline, asked) : after(limit, Fault::kNoQuorum, asked);
+    const Fault gone = evidence.has_others ? Fault::kRendezvousFailed : Fault::kOffline;
+    return quorum ? after(0s, gone, asked) : after(limit, Fault::kNoQuorum, asked);
   }
   if (evidence.deserted()) {
     // A host that has just spoken is likelier to be behind a slow line than dead.

@@ -183,6 +183,12 @@ void Visit::take_hint(const Fetched& hint) {
   passed_over_.reset();
   const bool newer = !descriptor_ || hint.newer_than(*descriptor_);
   if (newer) on_newer(hint);
+  if (aim_.only && hint.contents() != nullptr) {
+    const auto is_other = [this](const Instance& it) {
+      return it.id != aim_.only && it.priority.fitness != wire::Fitness::kLeaving;
+    };
+    evidence_.has_others = std::ranges::any_of(hint.contents()->instances, is_other);
+  }
   // An instance that is no longer listed may still be at its old points.
   if (aim_.only && instances_in(hint).empty()) {
     if (newer && hint.contents() != nullptr && has_restarted(*hint.contents(), *aim_.only))

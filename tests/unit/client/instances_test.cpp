@@ -179,6 +179,16 @@ TEST(Instances, ASessionResumesOnlyAtItsOwnThoughThatIsNoLongerListed) {
   EXPECT_EQ(hosts.tried(), (std::vector{2, 2, 2, 2}));
 }
 
+TEST(Instances, TheLossOfASessionsOwnIsOfflineOnlyIfNoOtherIsListed) {
+  for (const std::vector<wire::Priority>& listed : {std::vector{kPrimary}, {kPrimary, kStandby}}) {
+    Hosts hosts(listed, {Fate::kLapsed, Fate::kMeets});
+    hosts.aim.only = id_of(1);
+    hosts.cached = listing({kPrimary});
+    hosts.run();
+    EXPECT_EQ(hosts.fault(), listed.size() == 1 ? Fault::kOffline : Fault::kRendezvousFailed);
+  }
+}
+
 TEST(Instances, ARestartEndsAResumeOnlyByANewerDescriptorAndThePointsWord) {
   for (const auto& [revision, fate] :
        {std::pair(6, Fate::kAway), std::pair(4, Fate::kAway), std::pair(6, Fate::kBreaks)}) {
