@@ -1,5 +1,6 @@
 #include "service/desk.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "relay/intro_queue.h"
@@ -58,6 +59,13 @@ TEST_F(DeskTest, TheTimeForAJoinCountsFromThePoint) {
   EXPECT_NEAR(in_seconds(received_.back().deadline - clock_.now()),
               in_seconds(wire::kLongestJoin - 3s), 0.1);
   EXPECT_TRUE(received_.back().crowded());
+}
+
+// A known issue: the promise is expected to fail. If their joins are late, they are told busy.
+TEST_F(DeskTest, HellosThatTheNetworkHasBunchedCanPassForACrowd) {
+  ASSERT_TRUE(forward(0s, 0s));
+  ASSERT_TRUE(forward(0s, 2s, wire::kLeastCrowd));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(received_.back().crowded()), "crowded");
 }
 
 TEST_F(DeskTest, OneThatThePointMaySoonAnswerIsNotStarted) {
