@@ -14,6 +14,8 @@ constexpr Duration kHeldRetry = 100ms;
 // Two hosts that keep outbidding each other slow down to this.
 constexpr Duration kLongestBidPause = 60s;
 constexpr unsigned kPromptBids = 3;
+// Only a stolen signing key could have used up the numbers, and only later keys can beat it.
+constexpr Revision kHighestRevision = std::numeric_limits<Revision>::max() / 2;
 constexpr Revision kTwinStep = 1000;
 // Time for the host of a higher twin to outbid the lower.
 constexpr Duration kTwinPause = 1s;
@@ -36,6 +38,10 @@ void Publisher::set_contents(DescriptorContents contents, Readers readers) {
 void Publisher::amend(DescriptorContents contents, Readers readers) {
   contents_ = std::move(contents);
   readers_ = std::move(readers);
+}
+
+void Publisher::note_found(Period period, Revision revision) {
+  if (revision <= kHighestRevision) found_ = {period, revision};
 }
 
 void Publisher::stop() {
@@ -168,8 +174,7 @@ void Publisher::send(Period period, Volume& volume, Bytes descriptor) {
 
 void Publisher::meet(Period period, Volume& volume, const wire::Descriptor& rival) {
   if (options_.superseded_by(rival.certificate)) return;
-  // Only a stolen signing key could have used up the numbers, and only later keys can beat it.
-  if (rival.revision > std::numeric_limits<Revision>::max() / 2) return;
+  if (rival.revision > kHighestRevision) return;
   const bool suffices = options_.merge(rival) && !volume.must_seal;
   const bool is_lower = rival.revision < volume.revision;
   volume.held = count_of(rival.revision);

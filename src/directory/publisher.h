@@ -54,7 +54,7 @@ class Publisher {
   void amend(DescriptorContents contents, Readers readers);
   // A lookup has found that revision, and its contents have been merged. A first descriptor of that
   // period counts from there, and so need not be sent twice.
-  void note_found(Period period, Revision revision) { found_ = {period, revision}; }
+  void note_found(Period period, Revision revision);
   bool stopped() const { return !contents_; }
   // Publishes nothing more until the next `set_contents`.
   void stop();

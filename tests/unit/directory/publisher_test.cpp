@@ -56,6 +56,17 @@ TEST(Publisher, TakesOneRequestToEachSeat) {
   EXPECT_EQ(seen.result->found.digest, acknowledgement.digest);
 }
 
+TEST(Publisher, CountsOnFromWhatALookupFoundUnlessThatIsAThiefs) {
+  for (const auto& [found, count] :
+       {std::pair<Revision, unsigned>{5 * kRevisionsInCount, 6}, {~Revision{}, 1}}) {
+    Scene scene;
+    scene.publish();
+    scene.publisher()->note_found(scene.publisher()->status().period.value(), found);
+    scene.run(3s);
+    EXPECT_EQ(count_of(scene.publisher()->status().revision), count);
+  }
+}
+
 TEST(Publisher, GoesOnUntilEverySeatHasIt) {
   Scene scene;
   scene.disk(scene.seats()[0]).failing = true;
