@@ -23,5 +23,6 @@ With services of both colours, the load need not even be on that link.
 | 2 Mbit/s, 0.25 s, and every packet lost for 1.5 to 3 s | 3 of 4 | 0 of 4 |
 
 **Cost.** A guard that dies while its link has a short queue is left 0.7 s later: after 2.4 s in place of 1.7. Behind a long queue it is left one dial after its link's end.
+That now holds for clients too, which had no such excuse. And a link that goes stale just after a queue is kept for its 10 s, since its guard answers the second dial.
 
 **Test.** `GuardsInUse.AConnectionThatBacksOffOnALoadedLineDoesNotMoveIt`, `GuardsInUse.DownloadsThatFillALongQueueOnTheHostsLineDoNotMoveIt` and `GuardsInUse.OneThatDiesOnALoadedLineIsStillLeft`.

@@ -80,7 +80,7 @@ TEST_F(GuardsInUse, AStatedCapacityIsSpreadOverAsManyAsItTakes) {
   }
   std::ranges::sort(waits);
   EXPECT_LT(waits[2], 1.3);
-  EXPECT_LT(waits.back(), 2);
+  EXPECT_LT(waits.back(), 1.6);
 }
 
 TEST_F(GuardsInUse, TheStandbyTakesTheShareOfASecondGuardThatDies) {
