@@ -125,7 +125,8 @@ def test_a_busy_seat_keeps_to_its_quota(lab):
     network = lab.network(authorities=1, relays=16)
     host, client = lab.host(network, {80: lab.backend(echo)}), lab.client(network)
     address = host.address
-    node = network.node(host.status()["services"][0]["acknowledged_by"][0])
+    # A service can be reachable before its descriptor is acknowledged.
+    node = network.node(eventually(lambda: host.status()["services"][0]["acknowledged_by"])[0])
     seat, day = near_its_quota(lab, network, node, 60)
 
     def is_spent():

@@ -205,7 +205,10 @@ def test_a_copy_of_a_whole_state_folder_is_another_host(lab, network, vault, add
     first = host_with(lab, network, vault / "keys", b"1")
     assert first.address
     folder = lab.folder("copy")
+    # A running host could rename a draft after it has been listed.
+    first.pause()
     shutil.copytree(first.state, folder / "state", ignore=shutil.ignore_patterns("*.sock"))
+    first.resume()
     words = ["serve", "--network", network.file, "--port=80=unix:a", "--framed"]
     copy, before = lab.own(Host(folder, words)), service(first)["instance"]
     assert service(copy)["instance"][:8] != before[:8]
@@ -220,8 +223,7 @@ def test_a_lost_key_is_never_silently_replaced(lab, network):
     host.stop()
     shutil.rmtree(host.state / "keys")
     host.start()
-    eventually(lambda: not host.running() or host.lines())
-    assert not host.running() and host.wait() == 2
+    assert host.wait() == 2
     assert address in host.log.read_text().splitlines()[-1]
     assert address in run("service", "key", "default", "--state", host.state, status=2).stderr
     (host.state / "addresses/default").unlink()

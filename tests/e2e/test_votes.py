@@ -28,6 +28,7 @@ def test_a_vote_on_the_cap_changes_a_running_relays_weight_and_moves_no_guard(la
         return [stored.count(bytes.fromhex(relay.id)) for relay in network.relays()]
 
     eventually(lambda: weight() == 2500, "its listing, unmeasured")
+    assert host.address
     before = pins()
     for authority, spelling in zip(voters, ["2MB/s", "16Mbit/s", "2000"]):
         said(authority, "set", "most_weight", spelling)
