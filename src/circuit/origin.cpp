@@ -318,10 +318,12 @@ void Origin::leave_banned_relays() {
 void Origin::settle() {
   settled_->follow(roster_.chain(), roster_.now());
   if (const auto next = settled_->next_change()) {
-    const bool may_wait = is_idle() && !uses_changed_relay();
     const Duration wait = *next - roster_.now();
-    const Task task = [this] { revise(); };
-    may_wait ? settle_.start_deferrable(wait, task) : settle_.start(wait, task);
+    if (is_idle() && !uses_changed_relay()) {
+      settle_.start_deferrable(wait, [this] { settle(); });
+    } else {
+      settle_.start(wait, [this] { revise(); });
+    }
   }
   if (std::exchange(told_, settled_->current()).lock() != settled_->current()) on_settled_changed();
 }
