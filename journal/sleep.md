@@ -47,8 +47,4 @@ A host that knows of another with its key never goes quiet: a standby may take o
 | Events are looked for only while somebody listens (on 96 relays) | 0.35 | 4.9 |
 | And no pulse | 0.33 | 1.7 |
 
-**What is left.** With a client's roster, a quiet host would take about 58 cells, or 275 MB. We planned to switch to that when it goes quiet, and did not. A guard can have a node ask
-again, and so see how new its roster is. One colour's guard would then learn when the other colour has visitors. A host would have to follow lazily always, and then publish
-by the settled roster, or a guard could choose when it publishes. A client's 28 cells are set by the minute after which it acts on an entry, once for each colour.
-
-Of the host's wake-ups, one a second is its check for having been frozen. The 5 s looks of the origin and of the daemon, and the loop's longest wait, would also have to go.
+[The next entry](idle.md) has the floors, and what came of them.
