@@ -136,7 +136,10 @@ Origin::Origin(Loop& loop, Options options)
     }
     check_ready();
   };
-  subscription_ = roster_.subscribe([this] { review(); });
+  subscription_ = roster_.subscribe([this] {
+    review();
+    check_marked_guards();
+  });
   review_soon();
   tick_.start(kTick, [this] { tick(); });
 }
@@ -274,11 +277,11 @@ void Origin::revise() {
     }
   }
   leave_banned_relays();
-  check_marked_guards();
   check_ready();
 }
 
 // So that a dead link is given up. Kept, it would be deep in TCP's back-off when its guard returns.
+// Only the roster prompts this: a visitor can time a review.
 void Origin::check_marked_guards() {
   for (const Colour colour : kColours) {
     for (const auto& pin : guards_.pinned(colour).pins) {
