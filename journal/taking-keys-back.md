@@ -24,18 +24,21 @@ has a random salt, and a host that sees other keys of its own generation stops a
 
 ## First visits
 
-A first visit goes by one seat's hint. Three ways led from there to the thief after the owner had been acknowledged:
+A first visit goes by one seat's hint. These ways led from there to the thief after the owner had been acknowledged:
 
 | Way | Mend |
 |---|---|
 | A seat that was down shows its old descriptor while it catches up | Hints wait for a sure seat. That costs a second round of the lookup, only when the first seat is unsure |
 | The thief registers at a seat with the highest revision, and gets the hellos that ride | Registrations are ordered like descriptors |
 | A ride that had boarded under the thief's key stayed open when a private descriptor replaced it | Another signer ends the ride |
+| A client with an old roster asks the derived ring, where only the thief publishes | Such a hint waits if a directory has the announced ring |
+| An honest seat cannot write, and stays sure of the thief's descriptor. A review sent 39 of 280 real visits there | It answers for that key as not sure. Then 0 of 280 |
+| A client has just started, with a clock 2 h fast, and prefers the next period. The review sent 5 of 5 there, for good | A first lookup asks there only once the present period fails it. A session's check treats such a descriptor as expired. Then 0 of 5 |
 
 One is left: a sure seat that lies, or that the owner's Put has not reached. Asking two seats at once would close it for one such seat, but adds a handshake and a descriptor to every visit
 of the network, and either waits for the slower seat or only usually wins. It was not built. Such a session ends at its first check, which asks a quorum.
 
-Publishing ahead needed nothing new: the owner replaces the next period's descriptor before any visitor uses it. Doing so at once would have linked the two periods by their timing.
+The wrong guess was that publishing ahead needed nothing new, since the owner replaces the next period's descriptor before that begins. Having it do so at once would link the two periods by their timing.
 
 ## Returning visitors
 
@@ -68,6 +71,7 @@ The old host was a build that ignores later keys and signs with the highest revi
 | `--take-over --private` | 709 | All |
 
 With the usual period, ten open streams to it were reset 62 to 89 s after the owner was reachable. At 120 s it still had ten idle sessions, and the next connection of each went to the owner.
+With honest hosts and periods of 30 s, a stream lasted its 190 s after `--replace`, and after another host's `--take-over`.
 Signing for 180 days took 0.16 s, and 2.7 s with `--supersede`, on a loaded machine.
 
 ## Retirement

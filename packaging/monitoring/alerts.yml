@@ -33,7 +33,7 @@ groups:
   - name: lanternhouse-host
     rules:
       - alert: LanternhouseServiceUnreachable
-        expr: lanternhouse_service_reachable == 0 and lanternhouse_service_standing_by == 0
+        expr: lanternhouse_service_reachable == 0 and lanternhouse_service_standing_by == 0 and lanternhouse_service_retired == 0
         for: 5m
         labels: {severity: critical}
         annotations:

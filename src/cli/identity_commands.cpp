@@ -55,11 +55,11 @@ struct Vault {
 
   // A renewal must also work in a vault that cannot be written. The thread is for the owner's
   // rights, which --out must not be written with.
-  void save_ledger() const {
+  void save(const KeyLedger& which) const {
     try {
-      std::async(std::launch::async, [this] {
+      std::async(std::launch::async, [&] {
         write_as_owner_of(state);
-        wire::save(ledger_file, ledger);
+        wire::save(ledger_file, which);
       }).get();
     } catch (const Error& error) {
       if (superseding) throw;
@@ -74,9 +74,29 @@ struct Vault {
     const auto period = NetworkFile::load(arguments["network"].path()).parameters.period;
     auto keys = SigningKeys::make(identity, period, now, span, ledger.terms);
     ledger.note(now + span);
-    save_ledger();
-    keys.save(out);
+    save(ledger);
+    try {
+      keys.save(out);
+    } catch (const std::runtime_error&) {
+      had_ledger ? save(before) : remove_file(ledger_file);
+      throw;
+    }
     return keys;
+  }
+
+  // A backup of the key alone, as on paper, begins again at generation 0.
+  void tell_generation() const {
+    print_line(fmt::format("this is generation {}; keep {} with the key",
+                           ledger.terms.generation.number, ledger_file.string()));
+    if (!had_ledger) {
+      print_line(
+          "that file is new: if keys were ever superseded, restore the old one, or supersede until "
+          "the generation is above theirs");
+    } else if (superseding && before.last_end() > now) {
+      print_line(
+          fmt::format("earlier keys work until about {} whenever no host publishes with later ones",
+                      format_utc(before.last_end())));
+    }
   }
 
   const Path state;
@@ -84,7 +104,9 @@ struct Vault {
   const IdentityKey identity;
   const Path ledger_file = service_file(state, name, ".ledger");
   const WallTime now = std::chrono::floor<WallTime::duration>(std::chrono::system_clock::now());
-  KeyLedger ledger = KeyLedger::load(ledger_file, identity);
+  const KeyLedger before = KeyLedger::load(ledger_file, identity);
+  const bool had_ledger = before.ends != std::vector{WallTime()};
+  KeyLedger ledger = before;
   bool superseding = false;
 };
 
@@ -96,12 +118,7 @@ int sign(const Arguments& arguments) {
   const SigningKeys keys = vault.export_keys(arguments, arguments["for"].duration());
   print_line(fmt::format("{} can be served from {} until {}", vault.name, format_utc(keys.start()),
                          format_utc(keys.end())));
-  if (vault.superseding) {
-    print_line(fmt::format(
-        "these keys are of generation {}, and end all earlier ones while a host publishes with "
-        "them; give them to each of your hosts, and back up {}",
-        keys.terms.generation.number, vault.ledger_file.string()));
-  }
+  vault.tell_generation();
   return 0;
 }
 
@@ -118,11 +135,12 @@ int retire(const Arguments& arguments) {
   const auto moved_to = new_address(arguments, vault.identity.public_key());
   vault.supersede(sign_retirement(vault.identity, moved_to));
   if (arguments.find("out") == nullptr) {
-    vault.save_ledger();
+    vault.save(vault.ledger);
     print_line(fmt::format(
         "{} is retired once a host on {} has been started or reloaded; for a host elsewhere, run "
         "this again with --out FILE",
         vault.name, vault.state.string()));
+    vault.tell_generation();
     return 0;
   }
   const auto left = std::chrono::ceil<std::chrono::seconds>(vault.ledger.last_end() - vault.now);
@@ -130,6 +148,7 @@ int retire(const Arguments& arguments) {
       vault.export_keys(arguments, std::max(left, arguments["for"].duration()));
   print_line(fmt::format("{} is retired once a host has this file; keep that host running until {}",
                          vault.name, format_utc(keys.end())));
+  vault.tell_generation();
   return 0;
 }
 

@@ -17,6 +17,12 @@ constexpr Duration kTrustedFor = 10s;
 constexpr Duration kFirstSearchGap = 5s;
 constexpr Duration kLongestSearchGap = 5min;
 
+// It was found by a fast clock, and the owner need not have published for that period yet.
+bool is_premature(const Fetched& descriptor, const RosterView& view) {
+  return view.time_confirmed() &&
+         view.now() < view->calendar().publishing_deadline(descriptor.period);
+}
+
 KeyWatch::Network directories_of(Visits& visits, const Visitor& visitor) {
   return {.port = std::bind_front(&Visits::port_for_lookups, &visits, visitor),
           .present =
@@ -24,7 +30,10 @@ KeyWatch::Network directories_of(Visits& visits, const Visitor& visitor) {
                 const RosterView& view = visits.origin().roster();
                 return view->calendar().period_at(view.now());
               },
-          .has_expired = [&visits](const Fetched& it) { return !visits.unexpired(&it); }};
+          .has_expired =
+              [&visits](const Fetched& it) {
+                return !visits.unexpired(&it) || is_premature(it, visits.origin().roster());
+              }};
 }
 
 }  // namespace

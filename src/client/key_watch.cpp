@@ -74,9 +74,9 @@ void KeyWatch::ask(std::optional<Period> period) {
 }
 
 void KeyWatch::answered(std::optional<Period> period, LookupResult::Outcome outcome) {
-  if (outcome == LookupResult::Outcome::kFound && shown_ && instance_) {
-    if (period && *period < network_.present()) return ask(std::nullopt);
-    if (shown_->period > descriptor_->period) {
+  if (outcome == LookupResult::Outcome::kFound && shown_) {
+    if (period && instance_ && *period < network_.present()) return ask(std::nullopt);
+    if (!period && shown_->period != descriptor_->period) {
       if (lists_instance(*shown_)) {
         descriptor_ = shown_;
       } else if (network_.has_expired(*descriptor_)) {

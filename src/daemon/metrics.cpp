@@ -35,6 +35,7 @@ constexpr auto kOfHost = std::to_array<Metric>({
 constexpr auto kOfService = std::to_array<Metric>({
     {"reachable", "service_reachable", "1 if a visit would reach this host"},
     {"standing_by", "service_standing_by", "1 if it leaves the service to another host"},
+    {"retired", "service_retired", "1 if it only tells visitors that the address has ended"},
     {"shared", "service_shared", "1 if it serves beside other hosts that say so too"},
     {"acknowledged_by", "service_directories", "Directories that hold the descriptor"},
     {"introduction_points", "service_introduction_points", "Points that work"},

@@ -30,7 +30,9 @@ void Directory::review() {
   const RosterRings& rings = context_.rings;
   // A clock can jump. So only signed time erases what may have been acknowledged, while hints must
   // also go when nothing is signed.
-  shelf_.tidy(rings.view().oldest_unexpired(), rings.view().oldest_by_estimate());
+  const Period oldest = rings.view().oldest_unexpired();
+  shelf_.tidy(oldest, rings.view().oldest_by_estimate());
+  unstored_.erase(unstored_.begin(), unstored_.lower_bound({{oldest}, {}}));
 
   auto arcs = rings.arcs_of(context_.id);
   std::erase_if(arcs, std::not_fn(std::cref(sits_on_)));
@@ -115,7 +117,11 @@ wire::DirectoryReply Directory::show(const wire::RingName& ring, const BlindedKe
   if (!seating) return wire::Declined::kNotResponsible;
   // Read first: a failed read makes the seat unsure.
   Shelf::Held held = shelf_.find(seating->arc, key);
-  return wire::Shown{standing(*seating), std::move(held.descriptor)};
+  wire::Shown shown{standing(*seating), std::move(held.descriptor)};
+  const auto later = unstored_.find({ring, key});
+  if (later != unstored_.end() && later->second > held.precedence.generation)
+    shown.standing.sure = false;
+  return shown;
 }
 
 wire::DirectoryReply Directory::holding(const wire::RingName& ring, const BlindedKey& key) {
@@ -148,7 +154,12 @@ void Directory::put(const wire::PutDescriptor& offer, const Reply& reply) {
   const BlindedKey key = descriptor->certificate.blinded;
   const auto seating = place(ring, key);
   if (!seating) return reply(wire::Declined::kNotResponsible);
-  const Bytes held = shelf_.find(seating->arc, key).descriptor;
+  const auto [precedence, held] = shelf_.find(seating->arc, key);
+  const BlindedGeneration generation = generation_of(descriptor->certificate.signer);
+  if (!held.empty() && generation > precedence.generation && verify(descriptor->certificate)) {
+    BlindedGeneration& latest = unstored_.try_emplace({ring, key}, generation).first->second;
+    latest = std::max(latest, generation);
+  }
   const Digest challenge = toll_challenge(context_.rings.seed(ring), key);
   if (const auto refusal = refuse_space(offer, held.size(), challenge)) return reply(*refusal);
   if (held != offer.descriptor && !is_signed(*descriptor)) return reply(wire::Declined::kInvalid);
@@ -160,6 +171,9 @@ void Directory::put(const wire::PutDescriptor& offer, const Reply& reply) {
                [=, this, digest = descriptor_digest(offer.descriptor)](
                    std::optional<wire::Declined> declined) {
                  if (declined) return reply(*declined);
+                 const auto noted = unstored_.find({ring, key});
+                 if (noted != unstored_.end() && noted->second <= generation)
+                   unstored_.erase(noted);
                  const auto answer = holding(ring, key);
                  const auto* kept = std::get_if<wire::Holding>(&answer);
                  reply(kept != nullptr && kept->digest == digest ? answer : show(ring, key));

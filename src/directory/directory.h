@@ -58,6 +58,8 @@ class Directory {
   Shelf shelf_;
   const SeatContext context_;
   std::map<wire::ArcName, ArcSeat> seats_;
+  // Keys whose stored descriptor it knows to be superseded, and has not managed to replace.
+  std::map<std::pair<wire::RingName, BlindedKey>, BlindedGeneration> unstored_;
   RosterView::Subscription subscription_;
   Timer review_;
   Lifetime lifetime_;

@@ -14,6 +14,11 @@ constexpr Duration kLongestLag = 45s;
 
 using Outcome = LookupResult::Outcome;
 
+bool may_suffice(const Search& search) {
+  return !search.period_over() && !search.present_period() &&
+         (search.hint() != nullptr || (!search.result() && !search.desperate()));
+}
+
 }  // namespace
 
 Lookup::Lookup(Scheduler& scheduler, Random& random, RosterRings rings,
@@ -109,7 +114,17 @@ void Lookup::step() {
     // Each time, since a new roster can move network time on by several periods.
     retire();
     const auto& only = context_.request.period;
-    for (const Period period : only ? std::vector{*only} : rings_.view().periods()) cover(period);
+    const std::vector<Period> periods = only ? std::vector{*only} : rings_.view().periods();
+    const auto keeps_to_first = [&](const Part& part) {
+      return context_.request.purpose == Purpose::kHint &&
+             part.search->ring().period == periods.front() && may_suffice(*part.search);
+    };
+    for (const Period period : periods) {
+      // The wall clock may be fast. Until the next period is near, its seats may hold a thief's
+      // descriptor and not yet the owner's.
+      if (period != next(periods.front()) || std::ranges::none_of(parts_, keeps_to_first))
+        cover(period);
+    }
     heed_directories();
     if (supposed_) cover(*supposed_);
     if (parts_.size() == stepped) break;
@@ -125,7 +140,7 @@ void Lookup::step() {
   const Fetched* newest = hinted_ ? &*hinted_ : nullptr;
   const Fetched* const last = newest;
   for (const Part& part : parts_) {
-    const Fetched* hint = part.search->hint_is_ripe() ? part.search->hint() : nullptr;
+    const Fetched* hint = outcome || part.search->hint_is_ripe() ? part.search->hint() : nullptr;
     if (hint != nullptr && (newest == nullptr || hint->newer_than(*newest))) newest = hint;
   }
   // Of twins, the first that was seen need not be the one that was acknowledged.

@@ -277,6 +277,11 @@ const Fetched* Search::hint() const { return best_ ? &*best_ : nullptr; }
 bool Search::hint_is_ripe() const {
   const auto answered = [](const Asked& asked) { return asked.standing.has_value(); };
   const auto sure = [](const Asked& asked) { return asked.standing && asked.standing->sure; };
+  const auto has_ring = [](const Asked& asked) {
+    return asked.standing && asked.standing->announced;
+  };
+  // An owner does not publish on the stand-in for a ring that has come, but a thief may.
+  if (ring().derived) return std::ranges::none_of(asked_, has_ring);
   return result_ || !seating_.binding || std::ranges::any_of(asked_, sure) ||
          std::cmp_greater_equal(std::ranges::count_if(asked_, answered), seating_.visit_quorum()) ||
          context_.scheduler.now() >= started_ + 2 * context_.request.patience;

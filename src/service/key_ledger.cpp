@@ -19,14 +19,16 @@ KeyLedger KeyLedger::load(const Path& file, const IdentityKey& identity) {
 
 void KeyLedger::supersede(const std::optional<wire::Retirement>& retirement, WallTime now,
                           Random& random) {
-  for (std::size_t old = 0; old + BlindedGeneration::kMostApart < ends.size(); ++old) {
+  // The last is kept for a retirement.
+  const unsigned most = BlindedGeneration::kMostApart - (retirement ? 0 : 1);
+  for (std::size_t old = 0; old + most < ends.size(); ++old) {
     // Keys last to the end of a period, and descriptors a little longer.
     const WallTime gone = ends[old] + 48h;
     if (gone <= now) continue;
     throw UsageError(fmt::format(
         "signing keys can be superseded {} times while they last; those of generation {} allow no "
         "more before {}",
-        BlindedGeneration::kMostApart, old, format_utc(gone)));
+        most, old, format_utc(gone)));
   }
   ends.emplace_back();
   ++terms.generation.number;

@@ -219,7 +219,7 @@ void Service::follow_role() {
     } else if (!serving() && membership_.self().priority.preferred) {
       log::warning(
           "another host with the same key is serving a service, so this one stands by; --take-over "
-          "makes it serve instead");
+          "makes it serve instead, and 'service sign --supersede' shuts out one that is not yours");
     }
   }
   follow_readers();
@@ -435,7 +435,7 @@ Json Service::health() {
   health["address"] = address_;
   health["reachable"] = !why && !retirement();
   if (siblings_.superseded()) health["superseded"] = true;
-  if (retirement()) health["retired"] = true;
+  health["retired"] = retirement().has_value();
   health["ports_down"] = sessions_.ports_down();
   if (const auto ailment = sessions_.ailment(); ailment && !shut_) health["unwell"] = *ailment;
   if (!sessions_.is_health_known()) health["checking"] = true;

@@ -268,10 +268,11 @@ def test_later_keys_take_an_address_back_and_a_retirement_ends_it(
     lab, network, client, vault, address
 ):
     stolen, later = lab.folder("keys"), lab.folder("keys")
-    sign(vault, network, stolen, "9d")
+    assert "that file is new" in sign(vault, network, stolen, "9d").stdout
     seized = host_with(lab, network, stolen, b"1", "--take-over")
     assert seized.address == address
-    sign(vault, network, later, "2d", "--supersede")
+    sign(vault, network, later / "unmounted", "2d", "--supersede", status=1)
+    assert "generation 1" in sign(vault, network, later, "2d", "--supersede").stdout
 
     def check():
         return client.ask("check", address, "--keys", later / "default.signing")

@@ -120,5 +120,13 @@ TEST_F(KeyWatchTest, AnInstanceThatIsNotListedLastsUntilTheOldPeriodExpires) {
   EXPECT_TRUE(watch.superseded());
 }
 
+TEST_F(KeyWatchTest, AHostThatWasFoundByAFastClockMustBeListedNow) {
+  present = Period{0};
+  oldest = Period{2};
+  publish(present, 20, kOther);
+  run(KeyWatch::kLife);
+  EXPECT_TRUE(watch.superseded());
+}
+
 }  // namespace
 }  // namespace lh

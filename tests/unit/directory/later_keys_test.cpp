@@ -1,4 +1,6 @@
 // Descriptors of two generations of signing keys, at the seats and in lookups.
+#include <gtest/gtest-spi.h>
+
 #include "scene.h"
 #include "wire/codec.h"
 
@@ -10,15 +12,16 @@ struct LaterKeys : testing::Test {
     for (const World::Node seat : seats) put(seat, stolen);
   }
 
-  Bytes seal(std::uint32_t generation, Revision revision) {
+  Bytes seal(std::uint32_t generation, Revision revision, bool ahead = false) {
+    const Period period = ahead ? next(scene.period()) : scene.period();
     return seal_descriptor(scene.identity.public_key(),
-                           delegate(scene.identity, scene.period(), 4h, {generation}), revision,
+                           delegate(scene.identity, period, 4h, {generation}), revision,
                            {{{.points = {ListedPoint()}}}}, {}, scene.random);
   }
-  bool put(World::Node seat, const Bytes& descriptor) {
+  bool put(World::Node seat, const Bytes& descriptor, bool derived = false) {
     Bytes reply;
     scene.directory(seat)->handle(
-        wire::encode<wire::DirectoryRequest>(wire::PutDescriptor{false, descriptor}),
+        wire::encode<wire::DirectoryRequest>(wire::PutDescriptor{derived, descriptor}),
         [&](const Bytes& bytes) { reply = bytes; });
     while (reply.empty()) scene.run(10ms);
     return std::holds_alternative<wire::Holding>(wire::decode<wire::DirectoryReply>(reply).value());
@@ -76,6 +79,58 @@ TEST_F(LaterKeys, ASeatThatWasDownMisleadsNobodyAndThenCopiesThem) {
   const auto& late = hint_from_first_seat();
   EXPECT_EQ(late.took, 20ms);
   EXPECT_EQ(late.hints.at(0).digest, descriptor_digest(owners));
+}
+
+TEST_F(LaterKeys, ASeatThatCannotStoreThemMisleadsNobody) {
+  scene.disk(seats[0]).failing = true;
+  EXPECT_FALSE(put(seats[0], owners));
+  supersede();
+  EXPECT_EQ(hint_from_first_seat().hints.at(0).digest, descriptor_digest(owners));
+}
+
+// A known issue: the promise is expected to fail.
+TEST_F(LaterKeys, ASureSeatThatLacksThemCanMisleadAFirstVisit) {
+  supersede();
+  const Digest first = hint_from_first_seat().hints.at(0).digest;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(first, descriptor_digest(owners)), "first");
+}
+
+TEST_F(LaterKeys, AFastClockDoesNotLeadToWhatWasPublishedAhead) {
+  supersede();
+  put(seats[0], owners);
+  const Period present = scene.period();
+  scene.run(90min);
+  scene.announce(next(present));
+  scene.run_signed(10s);
+  for (const World::Node seat : scene.seats(next(present)))
+    ASSERT_TRUE(put(seat, seal(0, 1, true)));
+  scene.scheduler.wall_at_start += 2h;
+  scene.restart_client(scene.newest());
+  ASSERT_EQ(scene.rings(scene.client).view().periods(), (std::vector{present, next(present)}));
+
+  const auto& seen = scene.look_up({scene.identity.public_key(), Lookup::Purpose::kHint});
+  scene.outcome(seen);
+  ASSERT_EQ(seen.hints.size(), 1U);
+  EXPECT_EQ(seen.hints[0].digest, descriptor_digest(owners));
+}
+
+TEST_F(LaterKeys, AnOldRosterDoesNotLeadToWhatWasPutOnTheDerivedRing) {
+  const Period coming = next(scene.period());
+  const std::size_t old_roster = scene.newest();
+  const Bytes planted = seal(0, 1, true);
+  const Bytes published = seal(1, 1, true);
+  scene.run(90min);
+  scene.announce(coming);
+  scene.run_signed(10s);
+  for (World::Node relay = 0; relay < scene.options.relays; ++relay) put(relay, planted, true);
+  for (const World::Node seat : scene.seats(coming)) put(seat, published);
+  scene.run(3h);
+  scene.run_signed(10s);
+  scene.restart_client(old_roster);
+
+  const auto& seen = scene.look_up({scene.identity.public_key(), Lookup::Purpose::kHint});
+  scene.outcome(seen);
+  EXPECT_EQ(seen.hints.at(0).digest, descriptor_digest(published));
 }
 
 }  // namespace

@@ -80,10 +80,12 @@ TEST_F(Signing, NoGenerationBeginsThatLiveKeysWouldOutrank) {
   Random random(1);
   KeyLedger ledger = KeyLedger::load(folder / "a.ledger", identity);
   ledger.note(now + 90 * kDay);
-  for (unsigned i = 0; i < BlindedGeneration::kMostApart; ++i) ledger.supersede({}, now, random);
+  for (unsigned i = 1; i < BlindedGeneration::kMostApart; ++i) ledger.supersede({}, now, random);
   EXPECT_EQ(ledger.last_end(), now + 90 * kDay);
   EXPECT_THROW(ledger.supersede({}, now + 90 * kDay, random), UsageError);
-  ledger.supersede({}, now + 92 * kDay, random);
+  ledger.supersede(wire::Retirement(), now, random);
+  EXPECT_THROW(ledger.supersede(wire::Retirement(), now, random), UsageError);
+  ledger.supersede(wire::Retirement(), now + 92 * kDay, random);
   EXPECT_EQ(ledger.terms.generation.number, 32U);
 }
 
