@@ -227,7 +227,8 @@ TEST_P(OwnKeys, AHostThatLearnsOfLaterKeysStopsUntilItIsGivenThem) {
   const ServiceConfig config = give_keys(thief, {{.number = 1}});
   thief.process->defer([&] { inside<Host>(thief).configure({config}); });
   EXPECT_LT(run_until([&] { return status(thief)["reachable"] == true; }), 30s);
-  EXPECT_EQ(status(owner)["instances"].size(), 2U);
+  // One that shares is reachable before its knock has arrived.
+  EXPECT_LT(run_until([&] { return status(owner)["instances"].size() == 2; }), 2s);
 }
 
 TEST_P(StolenKeys, ARetiredAddressGivesItsNewOneToAllVisitors) {
