@@ -44,6 +44,11 @@ Counting against the curve takes out most of a shared machine's noise, since its
 
 A relay's handshake is now 84% X25519, 3% SHA-256 and 2% kernel. With all else free it would be a fifth quicker, so only agreements in batches could reach the goal.
 
+| Attempt | A relay's handshakes a second, before and after |
+|---|---|
+| AWS-LC, on family 25, medians of three in turn | 8,300 and 12,800 |
+| The design study's prototype: lib25519 with IFMA in batches of eight, on family 26 | 7,700 and 28,000. Its estimate of the limit there is 67,000 |
+
 ## Checks
 
 - `DhKey.AgreesWithLibsodiumOnStructuredAndRandomKeys` takes 2,792 numbers as points and as scalars: single bits, runs of ones, every encoding near 0, the prime and 2^256, and limbs of five widths that are empty or full.

@@ -31,8 +31,8 @@ Whole runs differed by more than the rest could gain. So those were switched ins
 
 In whole runs, against 4.6, huge pages gave 4.7, a deeper cache in `malloc` 4.6, and GCM in place of OCB 4.9.
 
-**The gain did not carry over.** On a quiet EPYC of family 25, release 0.3.0 did 2.9 to 3.6 and this one 3.5 to 4.1, which is a sixth more and not double. We have not profiled it there.
-Links had also changed to BBR by then.
+**Half of the gain carried over** to an EPYC of family 25. Alone on it, release 0.3.0 did 3.3 to 3.7 and this one 4.9 to 5.3. We have not profiled it there.
+Beside a host's benchmark they had done 2.9 to 3.6 and 3.5 to 4.1, from which we first concluded that the gain was lost.
 
 ## What limits it
 

@@ -1,7 +1,7 @@
 # Where the CPU goes
 
 The goals were a fifth of Tor's CPU for a cold visit, 300 MB/s on one stream, and 0.15 of Tor's relay CPU
-for a GB. [The table](../docs/performance.md) has the results. This page has the profiles, and what
+for a GB. [The table](earlier-figures.md#against-tor) has the results. This page has the profiles, and what
 limits each line. Profiles are `perf record -e cpu-clock` on a busy virtual machine with no hardware
 counters, so what we say about caches is inferred from where the samples fell.
 
@@ -138,7 +138,7 @@ the limit, a sixth higher.
 
 ## Release 0.4.0
 
-The goals became 7 ms and 600 MB/s, and [both are missed](../docs/performance.md#a-relay-a-stream-and-a-cold-visit). These profiles are of a busy Xeon.
+The goals became 7 ms and 600 MB/s, and [both are missed](../docs/performance.md#against-tor). These profiles are of a busy Xeon.
 
 | A cold visit | Our own code, and Ed25519 | Kernel | X25519 | AES | `malloc` | Copies, the clock, SHA-256 | ML-KEM |
 |---|---|---|---|---|---|---|---|
@@ -153,8 +153,23 @@ Only fewer messages can meet the goal.
 | Host and client | about 48% | 22% | 7% |
 | Relays | about 40% | 29% | 8% |
 
-Nothing was built for this line. The goal allows each thread 1.67 s for a GB. On family 25 the host takes 2.8, the client 2.5 to 2.8, and the seven relays 1.45 each on average, of which the rendezvous point has two layers.
+The goal allows each thread 1.67 s for a GB. On family 25 the host takes 2.8, the client 2.5 to 2.8, and the seven relays 1.45 each on average, of which the rendezvous point has two layers.
 So both ends would need their layers on further threads, and the rendezvous point would then be at its limit.
 
-**The stream is 7 to 10% slower than 0.3.0's,** in each of three pairs, and every role spends more on a GB. We have not found why. The suspects are BBR's pacing on loopback, the
-session's new bookkeeping for a second circuit, and a neighbouring benchmark that was busier in those runs. Bulk data does not pass through AWS-LC.
+**We first believed that the stream was 7 to 10% slower than 0.3.0's.** It had been so in three pairs of runs, and we suspected BBR and the second circuit's bookkeeping.
+But links do not ask for BBR on loopback, and a neighbouring benchmark had been half as busy again in 0.4.0's runs. With like neighbours the difference is within the noise.
+These are `quick-bulk`, three at a time on ten cores each of a quiet family 25, with the cores rotated. [The trials](cpu-stream-trials.patch) apply to 561cc002, and ran with measuring off:
+
+| | MB/s | The host's CPU, s for a GB |
+|---|---|---|
+| 0.3.0 | 340, 326, 362 | 2.76, 2.96, 2.64 |
+| 561cc002 | 356, 330, 363 | 2.68, 2.94, 2.68 |
+| Authorities measure no relays | 340, 334, 352 | 2.91, 2.94, 2.72 |
+| Cubic in place of BBR. That code is not reached on loopback, so this row shows the noise | 337, 330, 337 | 2.80, 2.89, 2.87 |
+| No limit on a socket's unsent bytes, in the hope of fewer and larger writes | 339, 332, 345 | 2.81, 2.90, 2.87 |
+| AWS-LC's GCM for bulk too, in place of OCB | 177, 174, 176 | 4.98, 4.94, 5.03 |
+
+Neither attempt was kept. In the design study libipsec-mb's GCM had gained 15% on family 26, so the quickest mode depends on the processor, and both ends of a layer must use the same.
+Sealing on further threads is still unbuilt.
+
+In the same runs a cold visit took 11.6, 11.3 and 11.8 ms in 0.3.0, and 9.5, 10.0 and 10.1 at 561cc002. With measuring off it took 10.0 in all three, so test downloads are not what is left.

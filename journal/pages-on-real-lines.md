@@ -44,7 +44,7 @@ That is the floor on fast paths. It leaves out the page's 21 expected losses, ea
 The usable rules gain about 0.1 s, which is what two runs of one build differ by, and they put more in front of slow relays. We changed nothing.
 
 The tail was the first two rows: 28% of pages crossed a relay of 4 Mbit/s or less, since fast relays' weights were capped. A [second circuit](second-circuit.md) by itself took the p95 from 9.4 to 6.9 s.
-With weights uncapped too, and the slowest relays no longer drawn, the p50 was 3.2 s and the p95 6.0 s. [Five seeds beside Tor](../docs/performance.md#real-lines-beside-tor) agree.
+With weights uncapped too, and the slowest relays no longer drawn, the p50 was 3.2 s and the p95 6.0 s. [Five seeds beside Tor](earlier-figures.md#real-lines-beside-tor) agree.
 
 The first byte's p99 follows how late the rig's switch runs: 3.0 s at 0.44 ms, 3.7 to 5.4 s at 0.6 to 1.2 ms, and 7.3 s at 1.6 ms.
 

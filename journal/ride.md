@@ -61,7 +61,7 @@ The same network with 1 kB pages, less an idle one, after the savings on links t
 | And the seat holds `IntroAccepted` for 1 s, by when the visitor has left | 0.728 | 111, 112, 113 | 111, 112, 112 |
 
 On real processes, in `quiet`, the two steps together took 140, 136 and 135 segments to 118, 114 and 115. The goal was 105.
-[Performance](../docs/performance.md#the-hello-in-the-lookup) has the times. `freeze` on real processes has a worse p99 than 0.1.0 had, and we did not run it with
+[Performance](earlier-figures.md#the-hello-in-the-lookup) has the times. `freeze` on real processes has a worse p99 than 0.1.0 had, and we did not run it with
 `--separate-hello`, so only the simulation says that the ride is not the cause.
 
 ## How it travels

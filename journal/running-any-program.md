@@ -74,4 +74,4 @@ curl in turns.
 | One stream | 105 MB/s | 104 MB/s |
 
 `run` was quicker on real links, which we put down to its request not waiting for a reply. That lead was gone in
-[later runs](../docs/performance.md#from-inside-run) on a quiet machine, with the hello in the lookup.
+[later runs](earlier-figures.md#from-inside-run) on a quiet machine, with the hello in the lookup.
