@@ -136,4 +136,5 @@ and what went wrong. Today's figures are under `docs/`.
 | [soak](soak.md) | An hour of churn, and what kept growing |
 | [rig](rig.md) | One harness for real processes in place of seven, and shaped packets |
 | [ci-time](ci-time.md) | Where CI spent its time |
+| [rare-failures](rare-failures.md) | Finding the tests that fail once in fifty runs |
 | [cost-of-fixes](cost-of-fixes.md) | What the fixes of 0.3.0 cost a visit |
