@@ -5,6 +5,7 @@
 #include "runtime/system_loop.h"
 #include "support/cut_off_loop.h"
 #include "support/loopback.h"
+#include "support/stepped_loop.h"
 
 namespace lh {
 namespace {
@@ -32,7 +33,7 @@ TEST(StemPool, RestsWhileNothingCanBeBuiltHoweverHighTheDemand) {
 }
 
 TEST(StemPool, BuildsInBatchesOnlyUnderSteadyDemand) {
-  SystemLoop loop;
+  SteppedLoop loop;
   Links links(loop, {});
   Workers workers(loop, 0);
   CircuitContext context{loop, links, workers};

@@ -338,7 +338,13 @@ TEST_F(ForkTest, ATrunkThatHasEndedIsReplacedByTheNextCircuit) {
   EXPECT_EQ(nodes_[0]->board.handshakes(), 1);
 }
 
-TEST_F(ForkTest, AVisitsThreeCircuitsShareAVanguardAndItsHedgeTakesAnother) {
+// By the real clock, a pause of the process would make some vanguards too slow to be drawn.
+class VisitForkTest : public SwitchboardTest {
+ protected:
+  VisitForkTest() : SwitchboardTest(SteppedLoop::Clock::kStepped) {}
+};
+
+TEST_F(VisitForkTest, AVisitsThreeCircuitsShareAVanguardAndItsHedgeTakesAnother) {
   Random random(1);
   TestNetwork network(random, 1, test_parameters(5, Parameters().period));
   list_nodes(network, random);

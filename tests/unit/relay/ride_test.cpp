@@ -8,6 +8,8 @@ namespace {
 
 class RideTest : public SwitchboardTest {
  protected:
+  RideTest() : SwitchboardTest(SteppedLoop::Clock::kStepped) {}
+
   void SetUp() override {
     list_nodes(network_, random_);
     origin_.emplace(loop_, Origin::Options{.network = network_.file,
