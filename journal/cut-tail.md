@@ -71,7 +71,7 @@ The client then expected that of every link in a step, though a step opens one n
 | **No sample from a vanguard's handshake** | 1.74, with the two mends below | 5.4% | 261.0 |
 
 On even links the lower of two looked free. On uneven ones it learns the quickest vanguard's link, and takes every link for that.
-The last row was run for hosts too, whose joins then took 4% more stems. They have samples enough, so only clients keep the rule.
+In the last row hosts had the rule too. They have samples enough, so only clients keep it. That leaves 4.7% and 260.4 packets, or 2.6% more than before.
 
 ## The return
 
@@ -89,6 +89,16 @@ Now it audits nothing while it is offline. It had also been starting 1,200 to 4,
 | No audits while offline | 2.56 | 5.0 | 3.1 | 3.0 | 1.7 | 1.7 |
 
 So the last step shortens the return's trouble, and does not move Tenth's p99. Its host has 133 services, and those of `cut-3000-relays` have 400.
+
+## The four mends together
+
+| On seeds that we did not tune on | Before | After |
+|---|---|---|
+| Light with a `settling` of 30 s, seed 11: p99, s | 2.17 | 1.93 |
+| `cut-1000-relays`, seed 301: served; p99, s | 99.98%; 4.6 | 99.97%; 4.58 |
+
+The second was run at e83cb167, so it has other changes too. Its three failures are timeouts. Tenth and `cut-3000-relays` were not run with the final estimate of patience.
+The rendezvous hedge, the estimate and the ping were not run one at a time across a cut, so only the counts by cause tell their gains apart.
 
 ## A surge on relays' CPU
 
