@@ -1,7 +1,7 @@
 # What an unused node must cost
 
 **Problem.** With [no pulse](sleep.md#idle), an idle client still took 135 MB a month against a goal of 50. A host took 0.9 GB against 200 MB, and woke 1.7 times a second against 0.1.
-All three still miss: the host's by about a third, and the client's by choice.
+All three still miss: the host's two by about half, and the client's by choice.
 
 ## The floors
 
@@ -29,7 +29,16 @@ A cell and its acknowledgement every ten minutes come to 5.2 MB a month, as mete
 | **A client's rests, rarer probes, and no stems of a colour that has no service** | 275 | Kept. Its first ten minutes alone give 182 |
 | And audits a quarter as often, no echoes and no spare trunk (`LH_FEW_AUDITS`, `LH_NO_ECHO`, `LH_NO_SPARE_TRUNK`) | 232 | It still misses, and would take up to two hours to find that its arc had lost the descriptor |
 
-By itself the rest takes the roster from 158 cells to a client's 28, and the rarer probes save 12. Nearly all that is left above the floor is circuits: an audit's two cells need a stem, and usually a new trunk.
+Seed 2 gave 300 MB, and seed 3, on later code, 269. Each change was also taken out by itself, in the first ten minutes of seed 1. The unused colour's stems were not.
+
+| | MB a month | Wake-ups a second |
+|---|---|---|
+| All of them | 182 | 0.11 |
+| No rests (`LH_EAGER`), which costs more with more relays | 671 | 0.35 |
+| Probes as before (`LH_PROBE_OFTEN`) | 285 | 0.16 |
+| No deferred timers (`LH_NO_DEFERRAL`) | 182 | 2.36 |
+
+A run of `idle-host`, with 3,000 relays, was given up after 14 CPU-minutes. Nearly all that is left above the floor is circuits: an audit's two cells need a stem, and usually a new trunk.
 
 **A host rests always, and not only while quiet.** A guard can make a node ask again, and so see how old its roster is. If visits set the pace, a visitor could switch it, and a guard of the other colour would know its user for the host.
 For the same reason a service's probes go by its own introductions: a point would otherwise see that another service on the host had a visitor.
@@ -54,7 +63,8 @@ A host does not rest on a network that settles in under a minute, since its repa
 | No pulse; 24 real relays | 1.7 | A look for a freeze and one at the backend each second, and three looks every 5 s |
 | **Rests, and chores that wait for the next packet;** 96 real relays, three hosts, six minutes | 0.12 to 0.13 | Kept. Clients had 0.09. These count every thread, the disk's too |
 | The same, simulated, for ten minutes | 0.11 | The loop alone |
-| With the last row of the host's table, simulated, for four hours | 0.14 | Each answer in a circuit's handshake counts, though a radio would wake once for them all |
+| The same for four hours, seeds 2 and 3 | 0.18, 0.16 | With renewals and publishing |
+| With fewer audits, no echoes and no spare trunk, simulated, for four hours | 0.14 | Each answer in a circuit's handshake counts, though a radio would wake once for them all |
 
 Longer timers would each have needed a reason, and a host in use needs the short ones. Instead a timer may be *deferrable*, as in Linux: an idle loop does not wake for it, and runs it first when it next wakes.
 The loop's longest wait of 5 s was there because epoll's clock stops in a suspend. An idle loop sets an alarm on the boot clock.
@@ -70,7 +80,7 @@ The loop's longest wait of 5 s was there because epoll's clock stops in a suspen
 
 | Design; `idle-period`, seed 1 | MB a month | With the news of 3,000 relays, worked out | What it gives up |
 |---|---|---|---|
-| **Two guards, 45 s** | 135, before renewals | About 170 | |
+| **Two guards, 45 s** | 169 on seeds 2 and 3, of which 135 are the roster | About 180 | |
 | Settling in 5 minutes, and rests of 270 s (`LH_SLOW`, with no echoes or spare trunk) | 49 | About 95 | Every origin draws dead relays for five minutes after a cut |
 | Dormant after 15 minutes: no stems, and the colours take turns to ask, every 15 minutes (`LH_DORMANT`) | 25 | About 50 | See below |
 
