@@ -11,6 +11,14 @@ That scenario's warm-up starts 60 services a second on relays that can take abou
 | A restarted service sent count 1 to every seat, was shown its old descriptor, and sent again. Its lookup had found that revision already | The publisher is told what the lookup found | `HostCouriers.ARestartedServicePublishesOnlyOnce` |
 | A restarted point called every unknown host gone after one term, even while it refused circuits. A lease is renewed then | That time is a lease like any other | `IntroPointTest.APointThatStartsInAnOverloadWaitsForHostsAsLongAsALeaseWould` |
 
+With all three and the same day's other changes, one run each. None was measured alone.
+
+| Scenario | Before | After |
+|---|---|---|
+| `restart-packets` with 84 relays, seed 1 | [13 false `offline` and 27 owed fetches failed](../fewer-messages.md#a-hosts-start) | In its first 200 s, none and 24 |
+| `surge2-relay-cpu`, seed 301 | 34 false `not_found` in the whole run, 10 of them in the lead-in | 10 by 30 s, where we ended it, and 5 in the lead-in |
+
 **Not done.** A client could say `overloaded` in place of `not_found` while its guard rations visits. That would hide the true answer for every address that nobody runs, and the hosts' backlog outlasts the rationing.
 
-**Left.** Until its first descriptor has arrived a service is `not_found`, and nothing in the network can know better. A host that needs over 3 minutes to return is `offline`.
+**Left.** Until its first descriptor has arrived a service is `not_found`, and nothing in the network can know better. `Lookup.AServiceThatAnOverloadKeepsFromPublishingCanBeNotFound` is expected to fail.
+A host could shorten that by sending descriptors that nobody can find yet before any other. A host that needs over 3 minutes to return is `offline`.

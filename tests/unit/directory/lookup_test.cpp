@@ -492,6 +492,17 @@ TEST(Lookup, AFetchDoesNotGiveWhatItRemembersIfTheSeatsHaveNothing) {
 }
 
 // A known issue: the promise is expected to fail.
+TEST(Lookup, AServiceThatAnOverloadKeepsFromPublishingCanBeNotFound) {
+  Scene scene;
+  scene.fate = [](const World::Message& message) {
+    return World::Fate{.request_lost = message.kind == Kind::kPut};
+  };
+  scene.published();
+  const bool not_found = scene.outcome(scene.fetch()) == Outcome::kNotFound;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(not_found), "not_found");
+}
+
+// A known issue: the promise is expected to fail.
 TEST(Lookup, AFetchCanKeepGivingARevisionThatWasNeverAcknowledged) {
   Scene scene;
   scene.published();
