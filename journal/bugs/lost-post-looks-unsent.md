@@ -8,4 +8,4 @@ it might have arrived. But the header was that of a visit which never met its se
 **Fix.** The page has an error of its own, `in_doubt`, which is the word that `connect` and `run` have for exit status 121. It is no `Fault`, since no visit ends in it and SOCKS has no place for it.
 The status stays 502, since HTTP has none that means this.
 
-**Test.** `HttpProxy.APostThatIsLostOnAKeptConnectionIsInDoubt`, and `test_proxy.py::test_a_post_that_is_lost_on_a_kept_connection_is_not_sent_again`.
+**Test.** `HttpEnding.ALostRequestThatItsProgramWouldRepeatIsInDoubt`, and `test_proxy.py::test_a_post_that_is_lost_on_a_kept_connection_is_not_sent_again`.

@@ -21,9 +21,6 @@ class Call {
 
   // What the application has given so far, if that may leave before the service has answered.
   std::function<Bytes()> early_bytes;
-  // The application would send those again, so they may go to a host that has not lately been
-  // heard.
-  bool retries_by_itself = false;
   // Inside either callback: how many of those have left with the stream's Open.
   std::size_t sent_early() const { return sent_early_; }
 

@@ -274,14 +274,7 @@ void Contact::serve(Call& call) {
   if (!tunnel_->accepts_streams()) return strand(call);
   const std::uint16_t port = call.destination_.port;
   if (visits_.quick_connect() && open_port_ == port && !resuming_) return confirm(call);
-  const bool fresh = now() - heard_ < kTrustedFor;
-  const bool trusted =
-      !resuming_ && !shares_ && (fresh || (call.retries_by_itself && !has_others_));
-  // A lookup takes less time than an Open without the request would.
-  if (trusted && call.retries_by_itself && !keys_.confirmed()) {
-    call.held_ = [this, &call] { serve(call); };
-    return;
-  }
+  const bool trusted = !resuming_ && !shares_ && now() - heard_ < kTrustedFor;
   const Bytes request =
       trusted && keys_.confirmed() && call.early_bytes ? call.early_bytes() : Bytes();
   if (!request.empty()) return open(call, request);

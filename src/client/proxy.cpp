@@ -7,7 +7,7 @@
 namespace lh {
 namespace {
 
-// How long an application that is still sending gets to read its refusal.
+// How long an application gets to read its refusal, once it has stopped sending.
 constexpr Duration kLinger = 5s;
 // Between requests. It is as long as Chromium keeps a connection, and we a session.
 constexpr Duration kKeptFor = 5min;
@@ -31,6 +31,11 @@ class Proxy::Caller {
     dialect_->reuse.keep = proxy.lifetime_.guard([&proxy, user](std::unique_ptr<Pipe> kept) {
       const auto next = proxy.callers_.emplace(proxy.callers_.end(), proxy, std::move(kept), user);
       next->start_again(next);
+    });
+    dialect_->reuse.dismiss = proxy.lifetime_.guard([&proxy, user](std::unique_ptr<Pipe> told) {
+      const auto last = proxy.callers_.emplace(proxy.callers_.end(), proxy, std::move(told), user);
+      last->place_ = last;
+      last->linger();
     });
   }
   Caller(const Caller&) = delete;
@@ -118,7 +123,6 @@ class Proxy::Caller {
     deadline_.stop();
     call_ = proxy_.connect_(destination);
     call_->early_bytes = [this] { return dialect_->early_bytes(input_); };
-    call_->retries_by_itself = dialect_->is_retried();
     call_->on_open = [this] {
       const Bytes reply = dialect_->acceptance();
       auto pipe = dialect_->filter(std::move(socket_), input_, call_->sent_early());
@@ -126,9 +130,6 @@ class Proxy::Caller {
       leave();
     };
     call_->on_failed = [this](const Failure& failure) {
-      // The session has ended under it, as when the host has been replaced. A new one may work.
-      const bool lost = failure.fault == Fault::kRendezvousFailed && call_->sent_early() > 0;
-      if (lost && call_->retries_by_itself) return leave();
       const Bytes reply = dialect_->refusal(failure);
       refuse(ByteSpan(reply).subspan(reply_sent_));
     };
@@ -143,14 +144,16 @@ class Proxy::Caller {
     socket_->when_reset(lifetime_.guard([this] { leave(); }));
   }
 
-  // Closing a socket that is armed, or has bytes unread, resets it, and a reset can overtake the
-  // reply. So disarm it, and read until the application has closed its side.
   void refuse(ByteSpan reply) {
     call_.reset();
-    if (!send(reply)) return leave();
+    send(reply) ? linger() : leave();
+  }
+
+  // Closing a socket that is armed, or has bytes unread, resets it, and a reset can overtake the
+  // reply. So disarm it, and read until the application has closed its side.
+  void linger() {
     socket_->finish();
     socket_->shut_down_writing();
-    deadline_.start(kLinger, [this] { leave(); });
     discard();
   }
 
@@ -158,6 +161,7 @@ class Proxy::Caller {
     std::array<std::uint8_t, 65536> block;
     const Transfer got = socket_->read(block);
     if (got.status == Transfer::kEnded || got.status == Transfer::kFailed) return leave();
+    deadline_.start(kLinger, [this] { leave(); });
     socket_->when_readable([this] { discard(); });
   }
 

@@ -58,6 +58,8 @@ class Dialect {
     Scheduler* scheduler = nullptr;
     // The filter may give the application back to this, for another handshake.
     std::function<void(std::unique_ptr<Pipe>)> keep;
+    // Or to this, after a last answer that a reset must not overtake.
+    std::function<void(std::unique_ptr<Pipe>)> dismiss;
     // It has carried one before.
     bool is_kept = false;
   };
@@ -74,9 +76,6 @@ class Dialect {
   virtual std::size_t common_prefix() const = 0;
   // What may leave for the service before it has answered.
   virtual Bytes early_bytes(const Bytes& input) const { return input; }
-  // Whether the application would send those again, and safely, if its connection closed
-  // unanswered.
-  virtual bool is_retried() const { return false; }
   // What the stream is to be joined to, when `sent` of those have left. It may take over `input`.
   // This is the last call.
   virtual std::unique_ptr<Pipe> filter(std::unique_ptr<Pipe> application, Bytes& input,

@@ -88,14 +88,14 @@ std::string wrong_port_response() {
   return response_head(kInfo, "", body.size()) + body;
 }
 
-std::string in_doubt_response() {
+std::string in_doubt_response(std::string_view method) {
   constexpr FaultInfo kInfo{
       .name = "in_doubt", .http_status = 502, .title = "Your request may have arrived"};
   const std::string body =
       page(kInfo, "",
            paragraph("The connection broke after the request was sent, and before any answer.") +
                paragraph("Check on the site whether it took effect before you send it again."));
-  return response_head(kInfo, "", body.size()) + body;
+  return response_head(kInfo, "", body.size()) + (method == "HEAD" ? "" : body);
 }
 
 }  // namespace lh

@@ -16,7 +16,7 @@ std::string redirect_response(std::string_view method, std::string_view url);
 std::string bad_request_response();
 // And for HTTP that was sent to the SOCKS port.
 std::string wrong_port_response();
-// And for a request that was passed on and then lost, which is not safe to send again.
-std::string in_doubt_response();
+// And for a request that was passed on and then lost.
+std::string in_doubt_response(std::string_view method);
 
 }  // namespace lh

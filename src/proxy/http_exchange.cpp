@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/backoff.h"
+
 namespace lh {
 namespace {
 
@@ -13,6 +15,7 @@ using Stage = HttpMessage::Stage;
 
 constexpr std::size_t kMostAtOnce = std::size_t{64} << 10;
 constexpr unsigned kSwitchingProtocols = 101;
+constexpr unsigned kFirstNonSuccess = 300;
 
 // Such as "100 Continue": the real response is still to come.
 bool interim(const HttpMessage& response) {
@@ -32,6 +35,7 @@ HttpExchange::HttpExchange(std::unique_ptr<Pipe> application, HttpMessage reques
       reuse_(std::move(reuse)),
       if_unanswered_(std::move(if_unanswered)),
       request_(std::move(request)),
+      has_body_(request_.stage() != Stage::kComplete),
       response_kind_(request_.method() == "HEAD" ? HttpMessage::Kind::kResponseToHead
                                                  : HttpMessage::Kind::kResponse),
       response_(response_kind_),
@@ -41,8 +45,21 @@ HttpExchange::HttpExchange(std::unique_ptr<Pipe> application, HttpMessage reques
 }
 
 HttpExchange::~HttpExchange() {
-  if (if_unanswered_.empty()) return;
-  if (application_->write(if_unanswered_).size == if_unanswered_.size()) application_->finish();
+  if (application_) leave_application();
+}
+
+// A browser that is reset while it is still sending never reads its answer, and starts again. But
+// after a success, only a reset can say that the rest of the request was lost.
+void HttpExchange::leave_application() {
+  if (request_is_cut_ || request_.stage() == Stage::kMalformed) return;
+  if (keeping_) return release(reuse_.keep);
+  const bool is_refused =
+      shut_ && response_.stage() == Stage::kComplete && response_.status() >= kFirstNonSuccess;
+  const bool is_told =
+      !if_unanswered_.empty() && application_->write(if_unanswered_).size == if_unanswered_.size();
+  if (!is_told && !(is_refused && request_.stage() == Stage::kBody)) return;
+  application_->finish();
+  if (reuse_.dismiss) release(reuse_.dismiss);
 }
 
 // An application that has sent its next request too soon sends it again when it sees the close.
@@ -57,12 +74,11 @@ Transfer HttpExchange::read(MutableBytes into) {
     return {Transfer::kFailed};
   }
   if (to_service_.size() > request_.unjudged()) return pass_on(into);
-  if (!application_) return {Transfer::kEnded};
+  if (keeping_) return {Transfer::kEnded};
   const Transfer got = application_->read(into);
   if (websocket_) return got;
-  if (got.status == Transfer::kEnded && request_.stage() != Stage::kComplete) {
-    return {Transfer::kFailed};
-  }
+  request_is_cut_ = got.status == Transfer::kEnded && request_.stage() != Stage::kComplete;
+  if (request_is_cut_) return {Transfer::kFailed};
   if (got.status != Transfer::kDone) return got;
   take_request(into.first(got.size));
   if (request_.stage() == Stage::kMalformed) return {Transfer::kFailed};
@@ -88,8 +104,7 @@ Transfer HttpExchange::write(ByteSpan bytes) {
     drop_front(to_application_, put.size);
     if (response_.stage() != Stage::kHead) if_unanswered_.clear();
   }
-  if (response_.stage() == Stage::kComplete && !websocket_)
-    reuse_.keep ? give_back() : shut_down_writing();
+  if (response_.stage() == Stage::kComplete && !websocket_ && !shut_) end_response();
   const std::size_t size = std::min(taken_, bytes.size());
   taken_ -= size;
   return {Transfer::kDone, size};
@@ -127,16 +142,47 @@ Next HttpExchange::after_response() const {
   return keeps ? Next::kKeepAlive : Next::kClose;
 }
 
-// To the stream, the application has now closed cleanly.
-void HttpExchange::give_back() {
-  shut_ = true;
-  application_->when_readable([] {});
-  application_->when_reset([] {});
-  std::exchange(reuse_.keep, nullptr)(std::move(application_));
+void HttpExchange::end_response() {
+  if (!reuse_.keep) return shut_down_writing();
+  shut_ = keeping_ = true;
+  timer_.emplace(*reuse_.scheduler);
+  // Its next request, or its close, brings the acknowledgement that its kernel has put off.
+  application_->when_readable([this] { await_delivery(); });
+  application_->when_reset([this] { await_delivery(); });
   if (on_readable_) on_readable_();
-  // The stream no longer holds a file, so nothing else would bound those that a service leaves
-  // open.
-  end_limit_.emplace(*reuse_.scheduler).start(kLastBytesPatience, [this] { on_reset_(); });
+  await_delivery();
+}
+
+void HttpExchange::await_delivery() {
+  switch (application_->delivery()) {
+    case Delivery::kPending:
+      return timer_->start(doubled(kFirstPoll, polls_++, kSlowestPoll),
+                           [this] { await_delivery(); });
+    case Delivery::kDone:
+      return give_back();
+    case Delivery::kLost:
+      return on_reset_();
+  }
+}
+
+// Something must bound the streams that a service leaves open. It may read a body for any time
+// after its answer, so such a stream goes on counting as a file. Any other has nothing left to do.
+void HttpExchange::give_back() {
+  if (has_body_) {
+    timer_->stop();
+    hold(application_->give_up_file());
+  } else {
+    timer_->start(kLastBytesPatience, [this] { on_reset_(); });
+  }
+  release(reuse_.keep);
+  on_news();
+}
+
+void HttpExchange::release(const std::function<void(std::unique_ptr<Pipe>)>& owner) {
+  application_->when_readable([] {});
+  application_->when_writable([] {});
+  application_->when_reset([] {});
+  owner(std::exchange(application_, nullptr));
 }
 
 void HttpExchange::when_readable(Task task) {
@@ -161,7 +207,7 @@ void HttpExchange::when_reset(Task task) {
 }
 
 void HttpExchange::finish() {
-  if (application_ && response_.stage() == Stage::kComplete) application_->finish();
+  if (!keeping_ && response_.stage() == Stage::kComplete) application_->finish();
 }
 
 }  // namespace lh

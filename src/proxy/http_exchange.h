@@ -16,6 +16,7 @@ namespace lh {
 //
 // The application's connection goes back to the proxy for its next request, if it has asked for
 // that and cannot have seen the response end anywhere else. That request gets a stream of its own.
+// It goes back only once its system has the whole response, since the service's receipt says so.
 class HttpExchange final : public Pipe {
  public:
   // `request` has read its head, of which `head` is the form to send. `rest` arrived after it.
@@ -38,7 +39,11 @@ class HttpExchange final : public Pipe {
   void take_request(ByteSpan bytes);
   void translate(ByteSpan rest);
   HttpMessage::Next after_response() const;
+  void leave_application();
+  void end_response();
+  void await_delivery();
   void give_back();
+  void release(const std::function<void(std::unique_ptr<Pipe>)>& owner);
 
   // Null once it has been given back.
   std::unique_ptr<Pipe> application_;
@@ -46,6 +51,7 @@ class HttpExchange final : public Pipe {
   Dialect::Reuse reuse_;
   Bytes if_unanswered_;
   HttpMessage request_;
+  const bool has_body_;
   HttpMessage::Kind response_kind_;
   HttpMessage response_;
   Bytes to_service_;
@@ -55,9 +61,15 @@ class HttpExchange final : public Pipe {
   std::size_t taken_ = 0;
   bool websocket_ = false;
   bool shut_ = false;
+  // The whole response has been written, and the connection is to be kept. To the stream, the
+  // application has closed cleanly.
+  bool keeping_ = false;
+  bool request_is_cut_ = false;
   Task on_readable_;
   Task on_reset_;
-  std::optional<Timer> end_limit_;
+  // While `keeping_`: for the next look at the delivery, and then for the service's end.
+  std::optional<Timer> timer_;
+  std::int64_t polls_ = 0;
 };
 
 }  // namespace lh

@@ -101,9 +101,11 @@ std::unique_ptr<Pipe> HttpProxy::filter(std::unique_ptr<Pipe> application, Bytes
   const std::string unsent = head().substr(sent);
   const Bytes rest = std::move(input);
   input.clear();
-  // Programs send any request again if a kept connection ends with no response, even a payment.
+  // A program that keeps connections sends any request again if one ends with no response, even a
+  // payment, and even if that connection is new.
+  const bool needs_answer = !is_safe() || reuse.is_kept || request_.asks_to_keep_alive();
   Bytes if_unanswered =
-      reuse.is_kept && !is_safe() ? copy_of(bytes_of(in_doubt_response())) : Bytes();
+      needs_answer ? copy_of(bytes_of(in_doubt_response(request_.method()))) : Bytes();
   return std::make_unique<HttpExchange>(std::move(application), std::move(request_), unsent, rest,
                                         std::move(reuse), std::move(if_unanswered));
 }

@@ -19,7 +19,6 @@ class HttpProxy : public Dialect {
   Bytes refusal(const Failure& failure) const override;
   std::size_t common_prefix() const override;
   Bytes early_bytes(const Bytes& input) const override;
-  bool is_retried() const override { return reuse.is_kept && is_safe(); }
   std::unique_ptr<Pipe> filter(std::unique_ptr<Pipe> application, Bytes& input,
                                std::size_t sent) override;
 

@@ -128,26 +128,97 @@ TEST(HttpProxy, AConnectionIsKeptIfTheApplicationAsksAndStillGetsOneResponse) {
   }
 }
 
-TEST(HttpProxy, APostThatIsLostOnAKeptConnectionIsInDoubt) {
-  const auto told_of_loss = [](const std::string& method) {
-    struct Application : FakePipe {
-      explicit Application(std::string& told) : told(told) {}
-      Transfer write(ByteSpan bytes) override {
-        told += text_of(bytes);
-        return {Transfer::kDone, bytes.size()};
-      }
-      std::string& told;
-    };
-    std::string told;
-    HttpProxy proxy;
-    proxy.reuse.is_kept = true;
-    Heard heard = feed(proxy, head(method, kKeepAlive));
-    proxy.filter(std::make_unique<Application>(told), heard.left, 0).reset();
-    return told;
+// The test is the stream, and the proxy that the application's connection goes back to.
+struct HttpEnding : testing::Test {
+  struct Application : FakePipe {
+    explicit Application(HttpEnding& test) : test(test) {}
+    Transfer write(ByteSpan bytes) override {
+      test.told += text_of(bytes);
+      return {Transfer::kDone, bytes.size()};
+    }
+    Delivery delivery() const override { return test.delivery; }
+    HttpEnding& test;
   };
-  EXPECT_THAT(told_of_loss("POST"), StartsWith("HTTP/1.1 502 "));
-  EXPECT_THAT(told_of_loss("POST"), HasSubstr("\r\nLanternhouse-Error: in_doubt\r\n"));
-  EXPECT_EQ(told_of_loss("GET"), "");
+
+  void send(const std::string& request, bool is_kept = false) {
+    told.clear();
+    dismissed.reset();
+    HttpProxy proxy;
+    proxy.reuse = {&clock, [this](auto socket) { kept = std::move(socket); },
+                   [this](auto socket) { dismissed = std::move(socket); }, is_kept};
+    Heard heard = feed(proxy, request);
+    auto application = std::make_unique<Application>(*this);
+    application->hold(file);
+    pipe = proxy.filter(std::move(application), heard.left, 0);
+    pipe->when_reset([this] { was_reset = true; });
+  }
+  void answer(int status) {
+    pipe->write(bytes_of(fmt::format("HTTP/1.1 {} So\r\nContent-Length: 0\r\n\r\n", status)));
+  }
+
+  ManualScheduler clock;
+  OpenFiles::Lease file = std::make_shared<char>();
+  std::string told;
+  Delivery delivery = Delivery::kDone;
+  bool was_reset = false;
+  std::unique_ptr<Pipe> kept, dismissed, pipe;
+};
+
+TEST_F(HttpEnding, ALostRequestThatItsProgramWouldRepeatIsInDoubt) {
+  for (const auto& [request, is_kept] : {std::pair{head("POST", "Content-Length: 9\r\n"), false},
+                                         {head("POST", kKeepAlive), true},
+                                         {head("GET", kKeepAlive), false},
+                                         {head("GET"), true},
+                                         {head("HEAD", kKeepAlive), true}}) {
+    send(request, is_kept);
+    pipe.reset();
+    EXPECT_THAT(told, StartsWith("HTTP/1.1 502 ")) << request;
+    EXPECT_THAT(told, HasSubstr("\r\nLanternhouse-Error: in_doubt\r\n"));
+    EXPECT_EQ(told.ends_with("\r\n\r\n"), request.starts_with("HEAD"));
+    EXPECT_TRUE(dismissed);
+  }
+}
+
+TEST_F(HttpEnding, OnlyASuccessIsResetIfTheRestOfItsRequestIsLost) {
+  for (const int status : {202, 413}) {
+    send(head("POST", "Content-Length: 9\r\n") + "half");
+    answer(status);
+    pipe.reset();
+    EXPECT_EQ(dismissed != nullptr, status == 413);
+  }
+}
+
+TEST_F(HttpEnding, AnAnsweredUploadHasNoTimeLimitAndCountsAsAFile) {
+  send(head("POST", std::string(kKeepAlive) + "Content-Length: 4\r\n") + "body");
+  answer(202);
+  ASSERT_TRUE(kept);
+  kept.reset();
+  clock.advance(1h);
+  EXPECT_FALSE(was_reset);
+  EXPECT_EQ(file.use_count(), 2);
+}
+
+TEST_F(HttpEnding, AResponseIsNotDeliveredUntilTheKeptConnectionHasTakenIt) {
+  delivery = Delivery::kPending;
+  send(head("GET", kKeepAlive));
+  answer(200);
+  clock.advance(1h);
+  EXPECT_EQ(pipe->reading(), ReadState::kPending);
+  EXPECT_FALSE(was_reset);
+  delivery = Delivery::kDone;
+  clock.advance(kSlowestPoll);
+  EXPECT_EQ(pipe->reading(), ReadState::kUnseen);
+  EXPECT_TRUE(kept);
+}
+
+TEST_F(HttpEnding, AResponseThatTheKeptConnectionDropsIsLost) {
+  delivery = Delivery::kPending;
+  send(head("GET", kKeepAlive));
+  answer(200);
+  delivery = Delivery::kLost;
+  clock.advance(kSlowestPoll);
+  EXPECT_EQ(pipe->reading(), ReadState::kLost);
+  EXPECT_TRUE(was_reset);
 }
 
 TEST(HttpProxy, NoConnectionIsKeptAfterAResponseWhoseEndProgramsDispute) {

@@ -123,7 +123,7 @@ struct StolenKeys : testing::TestWithParam<Way> {
   }
 
   // Each visitor has a session and a cache of its own. Returns the wait for its byte to arrive.
-  Duration visit(std::uint8_t visitor, bool stays = false, bool retries = false) {
+  Duration visit(std::uint8_t visitor, bool stays = false) {
     const auto outcomes = [this] { return at_thief.bytes + at_owner.bytes + failures.size(); };
     const std::size_t before = outcomes();
     client.process->defer([=, this] {
@@ -131,7 +131,6 @@ struct StolenKeys : testing::TestWithParam<Way> {
       if (GetParam() == Way::kPrivate) who.own_key = client_key->secret().bytes;
       Call& call = *calls.emplace_back(inside<Client>(client).connect({who, 80}));
       call.early_bytes = [this] { return Bytes(sends_at_once ? 1 : 0); };
-      call.retries_by_itself = retries;
       call.on_failed = [this](const Failure& failure) { failures.push_back(failure); };
       call.on_open = [this, &call] {
         auto pipe = std::make_unique<Sink>(at_client);
@@ -189,23 +188,22 @@ TEST_P(StolenKeysInShortPeriods, NoFirstVisitReachesTheThiefAcrossTwoRollovers) 
 }
 
 TEST_P(StolenKeys, VisitorsWhoKnewTheThiefLeaveItWithinTwoMinutes) {
-  enum Who : std::uint8_t { kCached, kIdle, kBrowser, kStreaming };
+  enum Who : std::uint8_t { kCached, kIdle, kStreaming };
   visit(kCached);
   run_for(Calls::kIdleLife + 1min);
   visit(kIdle);
-  visit(kBrowser);
   visit(kStreaming, true);
-  ASSERT_EQ(at_thief.bytes, 4U);
+  ASSERT_EQ(at_thief.bytes, 3U);
   ASSERT_EQ(at_thief.open, 1);
 
   take_back();
   const Duration streamed = run_until([&] { return at_client.open == 0; });
   ASSERT_LT(streamed, KeyWatch::kLife);
   run_for(KeyWatch::kLife - streamed);
-  ASSERT_EQ(status(thief)["sessions"], 2);
-  for (const Who who : {kCached, kIdle, kBrowser, kStreaming}) visit(who, false, who == kBrowser);
-  EXPECT_EQ(at_thief.bytes, 4U);
-  EXPECT_EQ(at_owner.bytes, 4U);
+  ASSERT_EQ(status(thief)["sessions"], 1);
+  for (const Who who : {kCached, kIdle, kStreaming}) visit(who);
+  EXPECT_EQ(at_thief.bytes, 3U);
+  EXPECT_EQ(at_owner.bytes, 3U);
 }
 
 struct OwnKeys : StolenKeys {
