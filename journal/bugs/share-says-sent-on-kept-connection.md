@@ -11,4 +11,4 @@ If the stream ends first, the connection still goes back, and its reader loses n
 
 **Cost.** A reader that pauses in a response's last 256 KiB keeps its stream meanwhile, as it does earlier in the response.
 
-**Test.** `HttpEnding.AResponseIsNotDeliveredUntilTheKeptConnectionHasTakenIt`, and `test_proxy_endings.py::test_share_warns_of_a_download_that_a_kept_connection_drops`.
+**Test.** `HttpEnding.AResponseIsNotDeliveredUntilTheKeptConnectionHasTakenIt`, and `test_endings.py::test_share_tells_what_became_of_a_download`.

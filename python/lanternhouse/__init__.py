@@ -7,7 +7,7 @@ guides/library.md in the documentation has more.
 """
 
 from ._c import log_to, version
-from .errors import ClosedError, Code, DialError, Error, MisuseError, ResetError
+from .errors import ClosedError, Code, DialError, Error, InDoubtError, MisuseError, ResetError
 from .keys import generate_key, key_of_address, public_key
 from .listener import Admit, Listener
 from .node import Node
@@ -19,6 +19,7 @@ __all__ = [
     "Code",
     "DialError",
     "Error",
+    "InDoubtError",
     "Listener",
     "MisuseError",
     "Node",

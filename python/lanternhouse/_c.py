@@ -66,6 +66,8 @@ _ARGUMENTS: dict[str, list[Any]] = {
     "shutdown": [_HANDLE],
     "flush": [_HANDLE, c_int],
     "delivered": [_HANDLE, POINTER(ctypes.c_uint64)],
+    "arrived": [_HANDLE, POINTER(ctypes.c_uint64)],
+    "mark_read": [_HANDLE, ctypes.c_uint64],
     "stream_key": [_HANDLE, _TEXT],
     "close": [_HANDLE],
     "reset": [_HANDLE],
@@ -75,6 +77,7 @@ _ARGUMENTS: dict[str, list[Any]] = {
     "key_store": [_HANDLE, c_char_p, c_char_p, _TEXT],
     "key_forget": [_HANDLE, c_char_p],
 }
+_SIZES = ("read", "write", "node_status")
 
 
 def _checked(result: int, *_: object) -> int:
@@ -89,7 +92,7 @@ def _load() -> ctypes.CDLL:
     for name, arguments in _ARGUMENTS.items():
         function = getattr(library, f"lh_{name}")
         function.argtypes, function.errcheck = arguments, _checked
-        function.restype = c_ssize_t if c_size_t in arguments else c_int
+        function.restype = c_ssize_t if name in _SIZES else c_int
     return library
 
 
@@ -119,6 +122,12 @@ def handle_from(function: Any, *arguments: object) -> int:
     result = c_void_p()
     function(*arguments, result)
     return result.value or 0
+
+
+def count_from(function: Any, handle: int) -> int:
+    result = ctypes.c_uint64()
+    function(handle, result)
+    return result.value
 
 
 def version() -> str:

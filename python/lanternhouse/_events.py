@@ -22,6 +22,8 @@ class Events:
         self.scratch = ctypes.create_string_buffer(256 << 10)
         # The streams whose end waits behind bytes that the library has not yet taken.
         self.ending: set[int] = set()
+        # Those that were given their end and lost bytes, unless a flush has said so.
+        self.lost: set[int] = set()
         self._node = node
         self._descriptor = c.lh_node_descriptor(node)
         self._watchers: dict[int, list[Callable[[], None]]] = {}

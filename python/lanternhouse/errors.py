@@ -12,6 +12,7 @@ class Code(IntEnum):
     RESET = -4
     FAILED = -5
     IN_USE = -6
+    IN_DOUBT = -7
 
     NOT_FOUND = -100
     BAD_DESCRIPTOR = -101
@@ -56,6 +57,12 @@ class ResetError(Error, ConnectionResetError):
     code = Code.RESET
 
 
+class InDoubtError(Error):
+    """All reached the service's machine, and its host cannot see whether it was read."""
+
+    code = Code.IN_DOUBT
+
+
 class DialError(Error, ConnectionError):
     """`code` says why. With BUSY, `retry_after` is the seconds to wait."""
 
@@ -68,7 +75,8 @@ def error_of(number: int, why: str, retry_after: int) -> Error:
         error = DialError(why)
         error.retry_after = retry_after
     else:
-        kinds = {kind.code.value: kind for kind in (MisuseError, ClosedError, ResetError)}
+        known = (MisuseError, ClosedError, ResetError, InDoubtError)
+        kinds = {kind.code.value: kind for kind in known}
         error = kinds.get(number, Error)(why)
     if number in list(Code):
         error.code = Code(number)

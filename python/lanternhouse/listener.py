@@ -35,7 +35,7 @@ class Listener:
     async def accept(self) -> Streams:
         handle = self.handle
         stream = await self._events.until(handle, lambda: handle_from(c.lh_accept, handle, 0))
-        return streams_of(self._events, stream)
+        return streams_of(self._events, stream, of_service=True)
 
     async def __aiter__(self) -> AsyncIterator[Streams]:
         with suppress(ClosedError):

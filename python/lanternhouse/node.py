@@ -11,7 +11,7 @@ from typing import Any
 from ._c import DialOptions, ListenOptions, NodeOptions, c
 from ._c import handle_from, port_number, string, text_from
 from ._events import NODE, Events
-from .errors import ClosedError, ResetError
+from .errors import ClosedError, InDoubtError, ResetError
 from .listener import Admit, Listener
 from .transport import Streams, streams_of
 
@@ -60,7 +60,7 @@ class Node:
     async def close(self) -> bool:
         """Streams whose end you have given get a few seconds to be delivered; the rest are reset.
 
-        Returns False if that was too short.
+        Returns False if that was too short, or any such stream has lost bytes or is in doubt.
         """
         self._closing = self._closing or asyncio.ensure_future(self._close())
         return await asyncio.shield(self._closing)
@@ -74,8 +74,8 @@ class Node:
         self._events.stop()
         try:
             await asyncio.to_thread(c.lh_node_close, self._handle)
-            return not ending
-        except ResetError:
+            return not (ending or self._events.lost)
+        except (ResetError, InDoubtError):
             return False
         finally:
             self._events.tell()

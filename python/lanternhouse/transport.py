@@ -5,14 +5,16 @@ import ctypes
 from collections import deque
 from contextlib import ExitStack, suppress
 
-from ._c import AGAIN, c, text_from
+from ._c import AGAIN, c, count_from, text_from
 from ._events import Events
-from .errors import ClosedError, MisuseError
+from ._reader import Reader
+from .errors import ClosedError, DialError, InDoubtError, MisuseError, ResetError
 
 Streams = tuple[asyncio.StreamReader, asyncio.StreamWriter]
 
 _BLOCK = 256 << 10
 _HIGH_WATER = 64 << 10
+_EVERYTHING = (1 << 64) - 1
 
 
 class Transport(asyncio.Transport):
@@ -22,11 +24,12 @@ class Transport(asyncio.Transport):
         super().__init__({"key": text_from(c.lh_stream_key, handle) or None})
         self._events, self._handle, self._protocol = events, handle, protocol
         self._unsent: deque[bytes] = deque()
-        self._unsent_size = self._written = 0
+        self._unsent_size = self._written = self._received = 0
         self._error: Exception | None = None
         self._limits = (_HIGH_WATER // 4, _HIGH_WATER)
         self._reading_paused = self._writing_paused = False
         self._read_end = self._wrote_end = self._closing = self._lost = False
+        self._hides_loss = False
         self._watch = ExitStack()
         self._watch.enter_context(events.watching(handle, self._follow))
         protocol.connection_made(self)
@@ -39,6 +42,15 @@ class Transport(asyncio.Transport):
         if not isinstance(protocol, asyncio.Protocol):
             raise MisuseError("the protocol must be an asyncio.Protocol")
         self._protocol = protocol
+        self._mark(_EVERYTHING)
+
+    def mark_read(self) -> None:
+        """From now on, bytes count as read only once this is called after they came."""
+        self._mark(self._received)
+
+    def _mark(self, count: int) -> None:
+        with suppress(ClosedError):
+            c.lh_mark_read(self._handle, count)
 
     def is_reading(self) -> bool:
         return not (self._reading_paused or self._read_end or self._closing)
@@ -69,6 +81,7 @@ class Transport(asyncio.Transport):
             self._wrote_end = True
             self._unsent.append(b"")
             self._follow(receive=False)
+        self._count_loss()
 
     def get_write_buffer_size(self) -> int:
         return self._unsent_size
@@ -92,22 +105,34 @@ class Transport(asyncio.Transport):
     def close(self) -> None:
         self._closing = True
         self._follow(receive=False)
+        self._count_loss()
 
     def abort(self) -> None:
         self._lose(None)
 
     async def flush(self) -> None:
-        written, delivered = self._written, ctypes.c_uint64()
+        written = self._written
 
-        def has_arrived() -> bool:
+        def is_read() -> bool:
             if self._error:
                 raise self._error
-            if not (self._wrote_end and self._unsent):
-                c.lh_flush(self._handle, 0)
-            c.lh_delivered(self._handle, delivered)
-            return delivered.value >= written
+            # Its answer may be about more or less than `written`, so the counts decide.
+            with suppress(InDoubtError):
+                if not (self._wrote_end and self._unsent):
+                    c.lh_flush(self._handle, 0)
+            arrived = count_from(c.lh_arrived, self._handle)
+            if count_from(c.lh_delivered, self._handle) >= written:
+                return True
+            if arrived >= written:
+                raise InDoubtError("all has arrived, but the host cannot see whether it was read")
+            return False
 
-        await self._events.until(self._handle, has_arrived)
+        try:
+            await self._events.until(self._handle, is_read)
+        except (ResetError, DialError):
+            self._hides_loss = False
+            self._events.lost.discard(self._handle)
+            raise
 
     def _follow(self, receive: bool = True) -> None:
         try:
@@ -144,6 +169,7 @@ class Transport(asyncio.Transport):
     def _receive(self) -> None:
         size = c.lh_read(self._handle, self._events.scratch, len(self._events.scratch), 0)
         if size > 0:
+            self._received += size
             self._protocol.data_received(ctypes.string_at(self._events.scratch, size))
         elif size == 0:
             self._read_end = True
@@ -153,6 +179,7 @@ class Transport(asyncio.Transport):
     def _lose(self, error: Exception | None) -> None:
         if self._lost:
             return
+        has_ended = self._closing or self._wrote_end
         self._lost = self._closing = True
         self._error = error
         self._events.ending.discard(self._handle)
@@ -160,20 +187,33 @@ class Transport(asyncio.Transport):
         self._unsent_size = 0
         self._watch.close()
         with suppress(ClosedError):
+            delivered = count_from(c.lh_delivered, self._handle)
+            self._hides_loss = error is not None and delivered < self._written
             c.lh_reset(self._handle)
+        if has_ended:
+            self._count_loss()
         self._events.loop.call_soon(self._protocol.connection_lost, error)
         self._events.tell(self._handle)
 
+    def _count_loss(self) -> None:
+        if self._hides_loss:
+            self._events.lost.add(self._handle)
 
-def streams_of(events: Events, handle: int) -> Streams:
-    reader = asyncio.StreamReader()
+
+def streams_of(events: Events, handle: int, of_service: bool = False) -> Streams:
+    reader = Reader() if of_service else asyncio.StreamReader()
     protocol = asyncio.StreamReaderProtocol(reader)
     transport = Transport(events, handle, protocol)
+    if isinstance(reader, Reader):
+        reader.on_caught_up = transport.mark_read
+        transport.mark_read()
     return reader, asyncio.StreamWriter(transport, protocol, reader, events.loop)
 
 
 async def flush(writer: asyncio.StreamWriter) -> None:
-    """Wait until all that was written has arrived. A service must call `write_eof` first."""
+    """Wait until the service has read all that was written, or raise InDoubtError if that cannot
+    be seen. A service must call `write_eof` first, and waits until all has reached the visitor.
+    """
     if not isinstance(writer.transport, Transport):
         raise MisuseError("that is not a Lanternhouse stream")
     await writer.transport.flush()

@@ -19,9 +19,19 @@ void Hub::set_loop(Scheduler* loop) {
   const std::lock_guard lock(mutex_);
   loop_ = loop;
   if (loop != nullptr) return;
-  dropped = undelivered.load();
+  if (undelivered > 0) fate_ = Fate::kLost;
   eventfd_write(bell_.get(), 1);
   changed_.notify_all();
+}
+
+void Hub::note_fate(Fate fate) {
+  const std::lock_guard lock(mutex_);
+  fate_ = std::max(fate_, fate);
+}
+
+Fate Hub::fate() {
+  const std::lock_guard lock(mutex_);
+  return fate_;
 }
 
 void Hub::post(const Task& task) {

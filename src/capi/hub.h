@@ -7,6 +7,7 @@
 #include "base/file_descriptor.h"
 #include "base/scheduler.h"
 #include "capi/problem.h"
+#include "session/fate.h"
 
 namespace lh::capi {
 
@@ -53,8 +54,9 @@ class Hub {
 
   // Streams that have been closed, and whose peers have not yet confirmed their last bytes.
   std::atomic<std::size_t> undelivered = 0;
-  // How many of those were left when the loop stopped.
-  std::atomic<std::size_t> dropped = 0;
+  // The worst that has become of any closed stream. Those left as the loop stops are lost.
+  void note_fate(Fate fate);
+  Fate fate();
 
  private:
   void erase(std::map<Id, lh_event>::iterator event);
@@ -65,6 +67,7 @@ class Hub {
   Scheduler* loop_ = nullptr;
   std::map<Id, lh_event> events_;
   Id last_taken_ = 0;
+  Fate fate_ = Fate::kRead;
 };
 
 }  // namespace lh::capi

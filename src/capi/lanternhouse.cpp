@@ -126,8 +126,10 @@ int lh_node_close(lh_node* node) {
     const auto closing = find(node, handles::take);
     handles::abandon_all(*closing->hub());
     closing->abandon();
-    if (closing->hub()->dropped > 0)
+    const Fate fate = closing->hub()->fate();
+    if (fate == Fate::kLost)
       throw Problem(LH_RESET, "the node is closed, but a stream's last bytes may not have arrived");
+    if (fate == Fate::kInDoubt) throw Problem(LH_IN_DOUBT, kUnseenReading);
   });
 }
 
@@ -273,7 +275,15 @@ int lh_flush(lh_stream* stream, int timeout_ms) {
 }
 
 int lh_delivered(lh_stream* stream, uint64_t* bytes) {
-  return produce(bytes, [&] { return find(stream)->delivered(); });
+  return produce(bytes, [&] { return find(stream)->bytes_up_to(Fate::kRead); });
+}
+
+int lh_arrived(lh_stream* stream, uint64_t* bytes) {
+  return produce(bytes, [&] { return find(stream)->bytes_up_to(Fate::kInDoubt); });
+}
+
+int lh_mark_read(lh_stream* stream, uint64_t bytes) {
+  return run([&] { find(stream)->mark_read(bytes); });
 }
 
 int lh_stream_key(lh_stream* stream, lh_text* public_key) {

@@ -39,6 +39,8 @@ enum lh_error {
   LH_RESET = -4,  /* The stream was cut, so bytes may be missing. */
   LH_FAILED = -5, /* The disk or the system refused. */
   LH_IN_USE = -6, /* Another node has that state folder. */
+  /* All reached the service's machine, and its host cannot see whether it was read. */
+  LH_IN_DOUBT = -7,
 
   /* Why a dial failed. errors.md in the documentation describes each. */
   LH_NOT_FOUND = -100,
@@ -96,7 +98,8 @@ typedef struct lh_node_options {
 int lh_node_open(const lh_node_options* options, lh_node** node);
 /* Closes all its handles. Streams whose end you have given get up to 5 s to be delivered, and the
  * rest are reset. It returns LH_RESET if that was too short, or the node is asleep and so cannot
- * deliver them. It is closed all the same. */
+ * deliver them. So it does if a stream whose end you gave has ever lost bytes, and no call on it
+ * told you. Otherwise it returns LH_IN_DOUBT if one was in doubt. It is closed all the same. */
 int lh_node_close(lh_node* node);
 /* Joins the network as a visitor, and waits until a dial would begin at once. Dials do not need it.
  * After LH_AGAIN, lh_last_error says what is missing. */
@@ -186,11 +189,17 @@ ptrdiff_t lh_read(lh_stream* stream, void* bytes, size_t size, int timeout_ms);
 ptrdiff_t lh_write(lh_stream* stream, const void* bytes, size_t size, int timeout_ms);
 /* Ends this direction cleanly. Reading goes on. */
 int lh_shutdown(lh_stream* stream);
-/* Waits until the service has read all that was written. A service can call it only after
+/* Waits until the service has read all that was written. If its host cannot see that, it gives
+ * LH_IN_DOUBT once all has arrived, and the stream goes on. A service can call it only after
  * lh_shutdown, and it then waits until all has reached the visitor. */
 int lh_flush(lh_stream* stream, int timeout_ms);
-/* How many bytes are known to have arrived, for a stream on which writing goes on. A flush asks. */
+/* For a stream on which writing goes on: up to how many bytes a flush would give LH_OK, and up to
+ * how many it would give that or LH_IN_DOUBT. A flush asks. */
 int lh_delivered(lh_stream* stream, uint64_t* bytes);
+int lh_arrived(lh_stream* stream, uint64_t* bytes);
+/* For a service that reads ahead into a buffer. From the first call on, its visitor is told that
+ * all has been read only when `bytes`, a count from the stream's start, covers it. */
+int lh_mark_read(lh_stream* stream, uint64_t bytes);
 /* The public key that the visitor proved, or "" if none was asked for. */
 int lh_stream_key(lh_stream* stream, lh_text* public_key);
 /* Every stream needs one of these two, even after an error. lh_close sends what was written, and

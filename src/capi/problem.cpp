@@ -20,6 +20,7 @@ constexpr auto kNames = std::to_array<Named>({
     {LH_RESET, "reset"},
     {LH_FAILED, "failed"},
     {LH_IN_USE, "in_use"},
+    {LH_IN_DOUBT, "in_doubt"},
     {LH_NOT_FOUND, "not_found"},
     {LH_BAD_DESCRIPTOR, "bad_descriptor"},
     {LH_OFFLINE, "offline"},

@@ -64,9 +64,11 @@ class Stream::OwnPipe final : public Pipe {
   }
   ReadState reading() override {
     const Lock lock(stream_->mutex_);
-    if (stream_->in_.empty()) return ReadState::kRead;
+    if (stream_->in_.empty() && stream_->marked_ >= stream_->taken_) return ReadState::kRead;
     if (!stream_->awaited_level_) stream_->awaited_level_ = 0;
-    return stream_->cut_ ? ReadState::kLost : ReadState::kPending;
+    if (stream_->cut_) return ReadState::kLost;
+    // What it has read ahead is still in its buffer, and it can no longer say what became of that.
+    return stream_->is_closed(lock) ? ReadState::kUnseen : ReadState::kPending;
   }
 
   std::uint64_t question() const override {
@@ -102,7 +104,8 @@ class Stream::OwnPipe final : public Pipe {
 
   void linger() {
     linger_.start(kLinger, [this] {
-      if (!stream_->unsent(1).empty()) stream_->reset();
+      const Lock lock(stream_->mutex_);
+      if (!stream_->out_.empty()) stream_->give_up(lock);
     });
   }
 
@@ -119,7 +122,7 @@ int Stream::await_open(const Deadline& deadline) {
   Lock lock(mutex_);
   if (!open_) wake_loop(lock);
   if (!await(lock, deadline, [this] { return open_ || problem_; })) return again();
-  return open_ ? LH_OK : report(*problem_);
+  return open_ ? LH_OK : report_problem(lock);
 }
 
 std::ptrdiff_t Stream::read(MutableBytes into, const Deadline& deadline) {
@@ -127,8 +130,9 @@ std::ptrdiff_t Stream::read(MutableBytes into, const Deadline& deadline) {
   if (!open_) wake_loop(lock);
   const auto has_more = [this] { return !in_.empty() || got_end_ || problem_; };
   if (!await(lock, deadline, has_more)) return again();
-  if (in_.empty()) return got_end_ ? 0 : report(*problem_);
+  if (in_.empty()) return got_end_ ? 0 : report_problem(lock);
   const std::size_t size = in_.take(into);
+  taken_ += size;
   if (awaited_level_ && in_.size() <= *awaited_level_) {
     awaited_level_.reset();
     wake_loop(lock);
@@ -143,7 +147,7 @@ std::ptrdiff_t Stream::write(ByteSpan bytes, const Deadline& deadline) {
   std::size_t done = 0;
   do {
     if (wrote_end_) return report({LH_MISUSE, "nothing can be written after lh_shutdown"});
-    if (problem_) return report(*problem_);
+    if (problem_) return report_problem(lock);
     if (out_.empty()) wake_loop(lock);
     const std::size_t size = out_.put(bytes.subspan(done), kBuffer);
     written_ += size;
@@ -156,7 +160,10 @@ std::ptrdiff_t Stream::write(ByteSpan bytes, const Deadline& deadline) {
 
 void Stream::shut_down() {
   const Lock lock(mutex_);
-  if (problem_ && !wrote_end_) throw Problem(*problem_);
+  if (problem_ && !wrote_end_) {
+    knows_problem_ = true;
+    throw Problem(*problem_);
+  }
   wrote_end_ = true;
   wake_loop(lock);
   announce(lock);
@@ -167,13 +174,27 @@ int Stream::flush(const Deadline& deadline) {
   if (of_service_ && !wrote_end_)
     return report(
         {LH_MISUSE, "a visitor confirms only the end, so a service must give that first"});
+  const std::uint64_t bytes = written_;
   const std::uint64_t offset = last_offset();
   flushing_ = offset;
   ask(lock);
   if (!await(lock, deadline, [&] { return !confirmed_.is_pending(offset) || problem_; }))
     return again();
-  if (confirmed_.up_to(offset) <= ReadState::kUnseen) return LH_OK;
+  if (fate_of(receipts(), offset) == Fate::kLost) return report_problem(lock);
+  // An end is not read, so it need only have arrived.
+  return fate_of(receipts(), bytes) == Fate::kRead ? LH_OK : report({LH_IN_DOUBT, kUnseenReading});
+}
+
+int Stream::report_problem(const Lock& /*lock*/) {
+  knows_problem_ = true;
   return report(problem_.value_or(Problem(LH_RESET, "the peer left bytes unread")));
+}
+
+// A visitor confirms only arrival, so for a service that is all there is to know.
+Confirmed Stream::receipts() const {
+  Confirmed all = confirmed_;
+  if (of_service_) all.note(ReadState::kRead, all.unseen);
+  return all;
 }
 
 // One at a time. A question that kept ahead of a steady writer would never be reached.
@@ -183,9 +204,17 @@ void Stream::ask(const Lock& lock) {
   wake_loop(lock);
 }
 
-std::uint64_t Stream::delivered() const {
+std::uint64_t Stream::bytes_up_to(Fate fate) const {
   const Lock lock(mutex_);
-  return std::min(written_, std::max(confirmed_.read, confirmed_.lost ? 0 : confirmed_.unseen));
+  const Confirmed known = receipts();
+  const std::uint64_t furthest = std::max(known.read, known.unseen);
+  return std::min(written_, fate_of(known, furthest) <= fate ? furthest : known.read);
+}
+
+void Stream::mark_read(std::uint64_t bytes) {
+  const Lock lock(mutex_);
+  marked_ = bytes;
+  if (awaited_level_ && in_.empty() && marked_ >= taken_) wake_loop(lock);
 }
 
 void Stream::close() {
@@ -199,6 +228,11 @@ void Stream::close() {
 void Stream::reset() {
   const Lock lock(mutex_);
   mark_closed(lock);
+  knows_problem_ = true;
+  give_up(lock);
+}
+
+void Stream::give_up(const Lock& lock) {
   out_ = {};
   problem_.emplace(LH_RESET, "the stream was reset");
   cut(lock);
@@ -256,6 +290,8 @@ void Stream::wake_loop(const Lock& /*lock*/) {
 
 void Stream::count_delivery(const Lock& lock) {
   const bool counts = is_closed(lock) && !problem_ && confirmed_.is_pending(last_offset());
+  if (is_closed(lock) && !counts && !knows_problem_)
+    hub()->note_fate(fate_of(receipts(), written_));
   if (std::exchange(counts_as_undelivered_, counts) == counts) return;
   counts ? ++hub()->undelivered : --hub()->undelivered;
 }

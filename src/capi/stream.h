@@ -22,7 +22,9 @@ class Stream final : public Object, public std::enable_shared_from_this<Stream> 
   std::ptrdiff_t write(ByteSpan bytes, const Deadline& deadline);
   void shut_down();
   int flush(const Deadline& deadline);
-  std::uint64_t delivered() const;
+  // How many have that fate or a better one.
+  std::uint64_t bytes_up_to(Fate fate) const;
+  void mark_read(std::uint64_t bytes);
   void close();
   void reset();
   void abandon() override;
@@ -43,6 +45,9 @@ class Stream final : public Object, public std::enable_shared_from_this<Stream> 
   void wake_loop(const Lock& lock);
   void ask(const Lock& lock);
   void cut(const Lock& lock);
+  void give_up(const Lock& lock);
+  int report_problem(const Lock& lock);
+  Confirmed receipts() const;
   void count_delivery(const Lock& lock);
   // As in Confirmed.
   std::uint64_t last_offset() const { return written_ + (wrote_end_ ? 1 : 0); }
@@ -57,6 +62,11 @@ class Stream final : public Object, public std::enable_shared_from_this<Stream> 
   // The application has left, and its peer gets a reset once `out_` is empty.
   bool cut_ = false;
   std::optional<Problem> problem_;
+  // The application has heard of that, or has caused it.
+  bool knows_problem_ = false;
+  // What it has taken from `in_`, and how much of that it may be said to have read.
+  std::uint64_t taken_ = 0;
+  std::uint64_t marked_ = UINT64_MAX;
   std::uint64_t written_ = 0;
   // The offset that a flush awaits, and the one that has been asked about.
   std::uint64_t flushing_ = 0;

@@ -21,7 +21,7 @@ namespace {
 class StandardPipe final : public Pipe {
  public:
   // `input` is kept up to date with what has become of all that was read.
-  StandardPipe(SystemLoop& loop, ReadState& input)
+  StandardPipe(SystemLoop& loop, Fate& input)
       : input_(input),
         in_(loop.adopt(fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0))),
         out_(loop.adopt(fcntl(STDOUT_FILENO, F_DUPFD_CLOEXEC, 0))),
@@ -34,7 +34,7 @@ class StandardPipe final : public Pipe {
     const ssize_t size = ::read(STDIN_FILENO, into.data(), into.size());
     if (size <= 0) return {size == 0 ? Transfer::kEnded : Transfer::kFailed};
     taken_ += static_cast<std::size_t>(size);
-    input_ = ReadState::kPending;
+    input_ = Fate::kLost;
     return {Transfer::kDone, static_cast<std::size_t>(size)};
   }
 
@@ -67,7 +67,7 @@ class StandardPipe final : public Pipe {
     close(STDOUT_FILENO);
   }
   Delivery delivery() const override { return one_socket_ ? in_->delivery() : Delivery::kDone; }
-  void take_receipt(const Confirmed& confirmed) override { input_ = confirmed.up_to(taken_); }
+  void take_receipt(const Confirmed& confirmed) override { input_ = fate_of(confirmed, taken_); }
   void when_reset(Task /*task*/) override {}
   void finish() override {}
 
@@ -84,7 +84,7 @@ class StandardPipe final : public Pipe {
            S_ISSOCK(in.st_mode) && in.st_dev == out.st_dev && in.st_ino == out.st_ino;
   }
 
-  ReadState& input_;
+  Fate& input_;
   std::uint64_t taken_ = 0;
   const bool one_socket_ = is_one_socket();
   bool failed_ = false;
@@ -97,7 +97,7 @@ class StandardPipe final : public Pipe {
 // A signal kills it, which resets the stream.
 int carry_standard_streams(SystemLoop& loop, const Path& state,
                            const wire::DoorRequest& destination) {
-  ReadState input = ReadState::kRead;
+  Fate input = Fate::kRead;
   Door door(loop, state, Door::Kind::kStreams);
   door.require_client();
   door.on_ended = [&](const std::optional<std::string>& why) {
@@ -106,9 +106,8 @@ int carry_standard_streams(SystemLoop& loop, const Path& state,
   };
   door.admit(std::make_unique<StandardPipe>(loop, input), destination);
   loop.run();
-  if (input == ReadState::kRead) return 0;
-  log::warning("{}", kUnseenReading);
-  return kExitInDoubt;
+  if (input == Fate::kInDoubt) log::warning("{}", kUnseenReading);
+  return exit_status_of(input);
 }
 
 int run_connect(const Arguments& arguments) {

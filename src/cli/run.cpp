@@ -212,12 +212,13 @@ int run_program(const Arguments& arguments) {
   const ProgramStreams::Verdict sent = streams->verdict();
   if (!waited || sent.losses > 0) {
     log::warning("the program has ended, and not all that it sent was delivered");
-    return status == 0 ? 1 : status;
+    return status == 0 ? exit_status_of(Fate::kLost) : status;
   }
   for (const std::string_view why : sent.doubts) log::warning("{}", why);
   if (status != 0 || sent.doubts.empty()) return status;
-  log::warning("the program succeeded; exit status {} stands only for that doubt", kExitInDoubt);
-  return kExitInDoubt;
+  const int in_doubt = exit_status_of(Fate::kInDoubt);
+  log::warning("the program succeeded; exit status {} stands only for that doubt", in_doubt);
+  return in_doubt;
 }
 
 }  // namespace

@@ -214,6 +214,12 @@ void Door::admit(std::unique_ptr<Pipe> application, const wire::DoorRequest& des
   passage->start(passage);
 }
 
+int exit_status_of(Fate fate) {
+  constexpr int kExitInDoubt = 121;
+  if (fate == Fate::kRead) return 0;
+  return fate == Fate::kInDoubt ? kExitInDoubt : 1;
+}
+
 void warn_unless_clean(const std::optional<std::string>& why) {
   if (why) log::warning("{}", *why);
 }

@@ -5,6 +5,7 @@
 #include "control/ask.h"
 #include "door/pump.h"
 #include "proxy/dialect.h"
+#include "session/fate.h"
 #include "wire/door.h"
 
 namespace lh {
@@ -67,12 +68,8 @@ class Door {
   std::list<Passage> passages_;
 };
 
-// The exit status of a command that knows of no loss, and cannot tell whether all was read.
-// `run` also passes on its program's status, so this is one that common programs never use.
-inline constexpr int kExitInDoubt = 121;
-inline constexpr std::string_view kUnseenReading =
-    "all that was sent reached the service's machine, but its host cannot see whether it was read. "
-    "That is usual if the server is in a container or on another machine";
+// `run` also passes on its program's status, so a doubt has one that common programs never use.
+int exit_status_of(Fate fate);
 
 // For Door::on_ended.
 void warn_unless_clean(const std::optional<std::string>& why);

@@ -1,9 +1,9 @@
 #include "sandbox/program_streams.h"
 
 #include "base/error.h"
-#include "door/door.h"
 #include "runtime/system_socket.h"
 #include "sandbox/furnishing.h"
+#include "session/fate.h"
 #include "session/stream_states.h"
 
 namespace lh {
@@ -160,13 +160,13 @@ class ProgramStreams::ProgramPipe final : public Pipe {
   Verdict verdict() const {
     // With no bytes either way, only SO_LINGER 0 can have reset it.
     if (taken_ == 0 && !answered_) return {};
-    const ReadState data = std::min(confirmed_.up_to(needed_), before_alert_.up_to(needed_));
+    const Fate data = std::min(fate_of(confirmed_, needed_), fate_of(before_alert_, needed_));
     // A socket that is closed with bytes unread, or gets more, drops what it has not yet sent.
-    if (data > ReadState::kUnseen || (was_reset() && written_ > taken_)) {
+    if (data == Fate::kLost || (was_reset() && written_ > taken_)) {
       const bool repeated = request_ && request_->state == Request::State::kRepeated;
       return repeated ? doubt(kRepeatedRequest) : Verdict{.losses = 1};
     }
-    if (data == ReadState::kUnseen) return doubt(kUnseenReading);
+    if (data == Fate::kInDoubt) return doubt(kUnseenReading);
     if (was_reset() && !written_) return doubt(kMissedNotice);
     if (confirmed_.up_to(doubtful_) != ReadState::kRead) return doubt(kUnreadAlert);
     // A service that never gets the end may throw away all that it has read.

@@ -6,6 +6,7 @@ namespace {
 // An answer is passed on ahead of its reset unless it stands still for this long. Credit and the
 // kernel both show a reader's progress only in steps of 128 KiB or more.
 constexpr Duration kAnswerPatience = 10s;
+constexpr Duration kFirstPause = 8s;
 
 }  // namespace
 
@@ -121,6 +122,20 @@ void Stream::reset() {
   want_delivery();
 }
 
+// Reading shows only when the pipe is empty, which behind a steady writer it never is. So later
+// bytes wait. A reader may want to see more before it reads any, so some go on, ever more seldom.
+bool Stream::pauses_for_receipt(Time now) {
+  if (splice_.awaits_receipt(kFar) && !inbox_.empty()) splice_.look(kFar);
+  if (!splice_.awaits_receipt(kFar) || inbox_.empty()) {
+    pause_.reset();
+    return false;
+  }
+  if (!pause_) pause_ = {now, kFirstPause};
+  if (now < pause_->since + pause_->length) return true;
+  pause_ = {now, 2 * pause_->length};
+  return false;
+}
+
 void Stream::write_out() {
   while (!inbox_.empty() && !pipe_full_ && !splice_.is_broken(kNear)) {
     const Transfer written = pipe_->write(inbox_.front());
@@ -142,7 +157,7 @@ void Stream::deliver(Time now) {
   delivery_wanted_ = false;
   if (evicted_ && !over_) reset();
   if (over_ || !pipe_) return;
-  write_out();
+  if (!pauses_for_receipt(now)) write_out();
   if (expects_data() && !splice_.is_broken(kNear)) {
     if (const std::uint32_t credit = inbox_.grant(now, line_.round_trip().least())) {
       volunteer_receipt();
@@ -196,6 +211,7 @@ void Stream::settle() {
   if (outcome == Splice::Outcome::kReset) return reset();
   over_ = outcome == Splice::Outcome::kClean;
   if (splice_.is_broken(kNear) && usable_credit() > 0) want_collection();
+  if (pause_ && !splice_.awaits_receipt(kFar)) want_delivery();
 
   const Confirmed& confirmed = splice_.confirmed(kFar);
   if (is_cut() || !told_.is_pending(their_question_)) return;

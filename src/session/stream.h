@@ -76,6 +76,7 @@ class Stream final : private StreamSide {
   bool expects_data() const { return splice_.receiving(kFar).is<receiving::Open>(); }
   bool complete() const;
   std::size_t usable_credit() const { return credit_ - std::min(credit_, held_back_); }
+  bool pauses_for_receipt(Time now);
   void write_out();
   void read_once(MutableBytes scratch);
   void volunteer_receipt();
@@ -99,6 +100,12 @@ class Stream final : private StreamSide {
   Confirmed heard_;
   std::uint64_t their_question_ = 0;
   Confirmed told_;
+  // While later bytes wait for the answer to a question.
+  struct Pause {
+    Time since;
+    Duration length;
+  };
+  std::optional<Pause> pause_;
   bool evicted_ = false;
   bool over_ = false;
   bool pipe_full_ = false;

@@ -29,6 +29,10 @@ def test_a_flush_keeps_up_with_a_writer_and_a_closing_node_sends_the_rest(lab, n
     python_check(lab.folder("app"), network.file, "endings")
 
 
+def test_what_a_python_service_has_only_buffered_is_not_confirmed(lab, network):
+    python_check(lab.folder("app"), network.file, "read_ahead")
+
+
 def test_it_takes_no_signal_port_or_process_and_lets_its_application_exit(lab, network):
     python_check(lab.folder("app"), network.file, "manners")
 

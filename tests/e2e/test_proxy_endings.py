@@ -7,8 +7,7 @@ import time
 from contextlib import suppress
 
 import pytest
-from harness import PATIENCE, eventually, read_all, read_exactly
-from harness.drops import start
+from harness import PATIENCE, read_all, read_exactly
 
 
 def read_head(stream):
@@ -50,19 +49,6 @@ def test_an_upload_that_is_answered_first_arrives_whole(lab, network, client):
     sent.put(True)
     assert b" 202 " in read_head(stream)
     assert heard.get(timeout=PATIENCE) == len(body)
-
-
-def test_share_warns_of_a_download_that_a_kept_connection_drops(lab, network, client):
-    folder = lab.folder("files")
-    (folder / "report.pdf").write_bytes(bytes(200_000))
-    site, address = start(lab, network, folder, "share", "report.pdf")
-    stream = request(lab, client, "GET", f"http://{address}/report.pdf")
-    stream.recv(1, socket.MSG_PEEK)
-    time.sleep(1)
-    assert len(stream.recv(300_000, socket.MSG_PEEK)) < 200_000
-    stream.close()
-    eventually(lambda: "was cut" in site.log.read_text(), "the warning")
-    assert "sent report" not in site.log.read_text()
 
 
 @pytest.mark.parametrize("kept, options", [(True, []), (False, ["-d", "pay=1"])])

@@ -113,6 +113,25 @@ async def endings():
             await asyncio.gather(reading, return_exceptions=True)
 
 
+async def read_ahead():
+    """What waits in a service's StreamReader has not been read."""
+    async with Node("a", "network.toml") as host, Node("b", "network.toml") as visitor:
+        listener = await listen(host)
+        _, writer = await dial(visitor, listener.address)
+        far_reader, far_writer = await listener.accept()
+        writer.write(b"one\ntwo")
+        assert await far_reader.readline() == b"one\n"
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(lanternhouse.flush(writer), 1)
+        line = asyncio.create_task(far_reader.readline())
+        await lanternhouse.flush(writer)
+        writer.write(b"\nthree")
+        assert await line == b"two\n"
+        far_writer.close()
+        with pytest.raises(lanternhouse.InDoubtError):
+            await lanternhouse.flush(writer)
+
+
 async def contacts(count):
     """Prints the service's address."""
     secrets = {f"contact {number}": lanternhouse.generate_key() for number in range(int(count))}

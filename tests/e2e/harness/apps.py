@@ -41,10 +41,14 @@ def run_app(
 
 
 def python_check(
-    folder: Path, network_file: Path, *arguments: object, prefix: Sequence[str] = ()
+    folder: Path,
+    network_file: Path,
+    *arguments: object,
+    prefix: Sequence[str] = (),
+    script: str = "checks.py",
 ) -> str:
-    """One of tests/library/checks.py."""
+    """Runs a script of tests/library."""
     env = python_env()
     preload = ["env", f"LD_PRELOAD={env.pop('LD_PRELOAD', '')}"]
-    command = [*prefix, *preload, sys.executable, ROOT / "tests/library/checks.py", *arguments]
+    command = [*prefix, *preload, sys.executable, ROOT / "tests/library" / script, *arguments]
     return run_app(folder, network_file, command, env)

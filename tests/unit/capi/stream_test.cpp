@@ -52,6 +52,25 @@ TEST_F(ClosedStream, IsResetIfItsPeerTakesNothingForTenMinutes) {
   EXPECT_TRUE(was_reset);
   EXPECT_EQ(pipe->read(block).status, Transfer::kFailed);
   EXPECT_EQ(hub->undelivered, 0U);
+  EXPECT_EQ(hub->fate(), Fate::kLost);
+}
+
+TEST_F(ClosedStream, IsNoLossOnceAllIsReadWhateverFollows) {
+  pipe->take_receipt({.read = 3000});
+  pipe.reset();
+  EXPECT_EQ(hub->fate(), Fate::kRead);
+}
+
+TEST(FailedStream, CountsAsLostOnlyIfItsApplicationHasNotHeardOfIt) {
+  for (const bool hears : {false, true}) {
+    const auto hub = std::make_shared<Hub>();
+    const auto stream = std::make_shared<Stream>(hub);
+    stream->write(Bytes(8), Deadline(0));
+    stream->fail({LH_REFUSED, "no"});
+    if (hears) stream->flush(Deadline(0));
+    stream->close();
+    EXPECT_EQ(hub->fate(), hears ? Fate::kRead : Fate::kLost);
+  }
 }
 
 }  // namespace

@@ -31,6 +31,8 @@ class App {
   Confirmed confirmed;
   // It is on another machine than its session.
   bool remote = false;
+  // It has been given more than it has read.
+  std::function<bool()> lags = [] { return false; };
 
   void write(std::size_t size) {
     if (closed_ || crashed_) return;
@@ -84,7 +86,10 @@ class App {
     bool wants_receipt() const override { return app.wants_receipt; }
     std::uint64_t question() const override { return app.asked_; }
     void take_receipt(const Confirmed& confirmed) override { app.take_receipt(confirmed); }
-    ReadState reading() override { return app.remote ? ReadState::kUnseen : ReadState::kRead; }
+    ReadState reading() override {
+      if (app.lags()) return ReadState::kPending;
+      return app.remote ? ReadState::kUnseen : ReadState::kRead;
+    }
     void finish() override {
       app.take_end();
       if (!app.closed_ || app.taken != app.written) app.faults_.emplace_back("finished early");

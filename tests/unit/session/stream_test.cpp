@@ -129,6 +129,35 @@ TEST(Streams, AQuestionIsAnsweredOnceTheBackendHasEveryByteAndTheStreamGoesOn) {
   EXPECT_THAT(world.faults, IsEmpty());
 }
 
+TEST(Streams, AQuestionIsAnsweredThoughItsAskerGoesOnWritingFasterThanTheBackendReads) {
+  World world;
+  Talk& talk = world.open(true);
+  std::size_t read = 0;
+  talk.backend.lags = [&] { return read < talk.backend.received; };
+  talk.visitor.write(100'000);
+  talk.visitor.ask();
+  for (int step = 0; step < 100; ++step) {
+    world.clock.advance(500ms);
+    talk.visitor.write(20'000);
+    read = std::min(read + 10'000, talk.backend.received);
+  }
+  EXPECT_GE(talk.visitor.confirmed.read, 100'000U);
+  EXPECT_GT(read, 900'000U);
+  EXPECT_THAT(world.faults, IsEmpty());
+}
+
+TEST(Streams, AQuestionDoesNotStarveABackendThatWaitsForMoreBeforeItReads) {
+  World world;
+  Talk& talk = world.open(true);
+  talk.backend.lags = [&] { return talk.backend.received < 20; };
+  talk.visitor.write(10);
+  talk.visitor.ask();
+  world.clock.advance(1s);
+  talk.visitor.write(10);
+  world.clock.advance(10s);
+  EXPECT_EQ(talk.visitor.confirmed.read, 20U);
+}
+
 TEST(Streams, WhateverAHostSendsBringsAReceiptThatOutlastsABreak) {
   const std::vector<std::function<void(App&)>> replies{[](App& backend) { backend.write(1); },
                                                        &App::close_writing, &App::crash};

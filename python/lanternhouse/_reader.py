@@ -1,0 +1,36 @@
+"""asyncio reads ahead into a buffer, and what waits there has not been read."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from typing import Any
+
+
+class Reader(asyncio.StreamReader):
+    """Says when its application has taken all that it was fed, or is waiting for more."""
+
+    _buffer: bytearray
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.on_caught_up: Callable[[], None] = lambda: None
+
+    async def read(self, n: int = -1) -> bytes:
+        return await self._watch(super().read(n))
+
+    async def readuntil(self, separator: Any = b"\n") -> bytes:
+        return await self._watch(super().readuntil(separator))
+
+    async def readexactly(self, n: int) -> bytes:
+        return await self._watch(super().readexactly(n))
+
+    async def _watch(self, reading: Awaitable[bytes]) -> bytes:
+        try:
+            return await reading
+        finally:
+            if not self._buffer:
+                self.on_caught_up()
+
+    # Half a line counts, or a visitor who flushed before the other half would wait for ever.
+    async def _wait_for_data(self, func_name: str) -> None:
+        self.on_caught_up()
+        await super()._wait_for_data(func_name)  # type: ignore[misc]
