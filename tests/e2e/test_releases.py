@@ -5,6 +5,7 @@ contents can pass.
 """
 
 import json
+import operator
 import re
 from pathlib import Path
 
@@ -14,10 +15,12 @@ from harness.arcs import wait_until_down
 from harness.release import Release
 
 ARCHIVES = Path(__file__).parent / "releases"
+WITH_FIVE_SEATS = sorted(ARCHIVES.glob("0.[123].*"))
 PERIOD = 4 * 3600
+name_of = operator.attrgetter("name")
 
 
-@pytest.fixture(params=sorted(ARCHIVES.iterdir()), ids=lambda archive: archive.name)
+@pytest.fixture(params=sorted(ARCHIVES.iterdir()), ids=name_of)
 def release(lab, request):
     stored = Release(lab)
     stored.unpack(request.param)
@@ -76,6 +79,7 @@ def test_the_network_goes_on_with_its_descriptors_addresses_clients_and_guards(r
         assert not pins_in(files[role].read_bytes(), {relay["id"] for relay in listed} - pinnable)
 
 
+@pytest.mark.parametrize("release", WITH_FIVE_SEATS, ids=name_of, indirect=True)
 def test_descriptors_outlast_two_seats_that_never_upgrade_and_then_get_seven(release):
     address, digest = (release.facts[each]["open"] for each in ("addresses", "digests"))
     counts = release.facts["descriptors"]
