@@ -38,7 +38,7 @@ Line::Line(Scheduler& scheduler, SessionBudget& budget, Owner& owner, Duration r
       round_trip_(round_trip),
       window_(kLongestQueue) {}
 
-std::unique_ptr<Line::Leg> Line::make_leg(std::unique_ptr<Carrier> carrier, CipherPair ciphers) {
+std::unique_ptr<Leg> Line::make_leg(std::unique_ptr<Carrier> carrier, CipherPair ciphers) {
   auto owned = std::make_unique<Leg>(Leg{std::move(carrier), std::move(ciphers)});
   Leg* leg = owned.get();
   leg->carrier->on_payload = [this, leg](MutableBytes payload) { receive(*leg, payload); };
@@ -48,7 +48,8 @@ std::unique_ptr<Line::Leg> Line::make_leg(std::unique_ptr<Carrier> carrier, Ciph
 }
 
 void Line::start(std::unique_ptr<Carrier> carrier, CipherPair ciphers) {
-  if (!over() && epoch_ == 0) current_ = make_leg(std::move(carrier), std::move(ciphers));
+  if (over() || epoch_ != 0 || connected()) return;
+  legs_.use_only(make_leg(std::move(carrier), std::move(ciphers)));
 }
 
 void Line::move_to(std::unique_ptr<Carrier> carrier, CipherPair ciphers) {
@@ -85,7 +86,8 @@ bool Line::take_early() {
 }
 
 void Line::use(std::unique_ptr<Leg> leg) {
-  keep_only(std::move(leg));
+  legs_.use_only(std::move(leg));
+  send_again();
   round_trip_.forget();
   const Time now = scheduler_.now();
   const auto previous = std::exchange(last_move_, now);
@@ -93,10 +95,7 @@ void Line::use(std::unique_ptr<Leg> leg) {
       previous && now - *previous < kShortLived ? std::optional(kFirstFlight) : std::nullopt;
 }
 
-void Line::keep_only(std::unique_ptr<Leg> leg) {
-  current_ = std::move(leg);
-  second_.reset();
-  current_->stripe.reset();
+void Line::send_again() {
   outbox_.rewind();
   timed_.reset();
   window_.forget_flight();
@@ -112,31 +111,31 @@ void Line::propose(Leg& leg) {
       owner_.wake();
     });
   }
-  current_->was_paired = leg.was_paired = true;
+  legs_.first()->was_paired = leg.was_paired = true;
   Outbox::Record nothing;
   emit(leg, Kind::kStripeAck, 0, nothing);
 }
 
 void Line::use_too(std::unique_ptr<Leg> leg) {
-  second_ = std::move(leg);
-  propose(*second_);
-  second_->stripe = std::make_unique<Stripe>(round_trip_.least());
-  current_->stripe =
-      std::make_unique<Stripe>(round_trip_.least(), current_->sent, outbox_.first_number(),
-                               outbox_.next_number(), scheduler_.now());
-  current_->carried = 0;
+  propose(*leg);
+  Leg& first = *legs_.first();
+  first.carried = 0;
+  legs_.use_too(Stripe(round_trip_.least(), first.sent, outbox_.first_number(),
+                       outbox_.next_number(), scheduler_.now()),
+                {std::move(leg), Stripe(round_trip_.least())});
 }
 
 void Line::drop(const Leg& leg) {
   owner_.wake();
-  if (leg.stripe) {
-    keep_only(std::move(&leg == current_.get() ? second_ : current_));
-    // The last acknowledgement may have been lost with the other.
-    current_->unanswered = 1;
+  if (!legs_.contains(leg)) {
+    std::erase_if(offered_, [gone = &leg](const auto& other) { return other.get() == gone; });
     return;
   }
-  if (&leg == current_.get()) current_.reset();
-  std::erase_if(offered_, [gone = &leg](const auto& other) { return other.get() == gone; });
+  legs_.remove(leg);
+  if (!connected()) return;
+  send_again();
+  // The last acknowledgement may have been lost with the other.
+  legs_.first()->unanswered = 1;
 }
 
 // The first payload on a circuit that the client has since left may arrive late, hence the epoch.
@@ -160,8 +159,7 @@ void Line::receive(Leg& leg, MutableBytes payload) {
   wire::Reader reader(plain);
   wire::SessionHeader header;
   const bool parsed = reader.get(header);
-  const bool in_use = &leg == current_.get() || &leg == second_.get();
-  if (!in_use && !(parsed && follow(leg, header))) return drop(leg);
+  if (!legs_.contains(leg) && !(parsed && follow(leg, header))) return drop(leg);
   heard_ = true;
   if (!parsed || !accept(leg, header, reader.rest())) over_ = true;
   owner_.wake();
@@ -196,8 +194,10 @@ bool Line::accept(Leg& leg, const wire::SessionHeader& header, ByteSpan frames) 
   if (header.epoch != epoch_ || !acknowledge(header.received)) return false;
   if (header.kind == Kind::kAck) return header.number == 0 && all_zero(frames);
   if (header.kind == Kind::kStripeAck) {
-    return all_zero(frames) && (!leg.stripe || leg.stripe->arrived(header.number, scheduler_.now(),
-                                                                   round_trip_.least()));
+    Stripe* stripe = legs_.stripe_of(leg);
+    return all_zero(frames) &&
+           (stripe == nullptr ||
+            stripe->arrived(header.number, scheduler_.now(), round_trip_.least()));
   }
 
   ++leg.received, ++leg.carried;
@@ -248,29 +248,31 @@ void Line::send_within(Duration delay) {
 
 bool Line::has_room() const {
   // Two circuits have a window each.
-  return outbox_.has_room() && (second_ || outbox_.size() * wire::kRecordSize < window_.size());
+  return room() > 0 &&
+         (legs_.pair() != nullptr || outbox_.size() * wire::kRecordSize < window_.size());
 }
 
 bool Line::wants_data() {
-  return current_ && !over() && has_room() && outbox_.next(false) == nullptr &&
+  return connected() && !over() && has_room() && outbox_.next(false) == nullptr &&
          leg_for_record() != nullptr;
 }
 
-Line::Leg* Line::leg_for_record() {
-  if (!second_) return current_->takes_record() ? current_.get() : nullptr;
+Leg* Line::leg_for_record() {
+  if (legs_.pair() == nullptr) return legs_.first()->carrier->writable() ? legs_.first() : nullptr;
+  const auto& [first, second] = *legs_.pair();
   if (outbox_.in_flight() >= kMostReordered) return nullptr;
-  if (!current_->takes_record()) return second_->takes_record() ? second_.get() : nullptr;
+  if (!first.takes_record()) return second.takes_record() ? second.leg.get() : nullptr;
   const Time now = scheduler_.now();
-  const bool quicker = second_->stripe->delay(now) < current_->stripe->delay(now);
-  return quicker && second_->takes_record() ? second_.get() : current_.get();
+  const bool quicker = second.stripe.delay(now) < first.stripe.delay(now);
+  return quicker && second.takes_record() ? second.leg.get() : first.leg.get();
 }
 
 void Line::transmit(bool more) {
-  if (!current_ || over()) return;
+  if (!connected() || over()) return;
   send_queued(more);
   if (more) return;
   window_.sent(scheduler_.now(), outbox_.in_flight() * wire::kRecordSize);
-  if (second_) repeat_late();
+  if (Legs::Pair* pair = legs_.pair()) repeat_late(*pair);
 }
 
 void Line::send_queued(bool more) {
@@ -283,23 +285,24 @@ void Line::send_queued(bool more) {
     outbox_.mark_sent();
   }
   if (!everything) return;
-  const bool second_answered = !second_ || send_ack(*second_);
-  if (!send_ack(*current_) || !second_answered) return;
+  bool answered = true;
+  legs_.for_each([&](Leg& leg) { answered = send_ack(leg) && answered; });
+  if (!answered) return;
   due_ = outbox_.next(true) != nullptr;
   delay_.stop();
 }
 
 // A circuit that has nothing new to carry repeats what is late on the other.
-void Line::repeat_late() {
+void Line::repeat_late(Legs::Pair& pair) {
   const Time now = scheduler_.now();
-  for (const auto& [leg, other] : {std::tie(*second_, *current_), std::tie(*current_, *second_)}) {
-    const Time sent_by = now - leg.stripe->delay(now) - kLongQueue;
-    while (leg.stripe->outruns(*other.stripe, now) && leg.takes_record()) {
-      const auto number = other.stripe->take_late(sent_by);
+  for (const auto& [one, other] : {std::tie(pair[1], pair[0]), std::tie(pair[0], pair[1])}) {
+    const Time sent_by = now - one.stripe.delay(now) - kLongQueue;
+    while (one.stripe.outruns(other.stripe, now) && one.takes_record()) {
+      const auto number = other.stripe.take_late(sent_by);
       if (!number) break;
-      if (Outbox::Record* record = outbox_.find(*number)) send_record(leg, *number, *record);
+      if (Outbox::Record* record = outbox_.find(*number)) send_record(*one.leg, *number, *record);
     }
-    leg.stripe->flushed(now);
+    one.stripe.flushed(now);
   }
   if (!outbox_.empty() && !late_.running()) late_.start(kLongQueue / 2, [this] { owner_.wake(); });
 }
@@ -318,7 +321,7 @@ bool Line::send_ack(Leg& leg) {
 void Line::send_record(Leg& leg, std::uint32_t number, Outbox::Record& record) {
   emit(leg, Kind::kRecord, number, record);
   ++leg.sent, ++leg.carried;
-  if (leg.stripe) leg.stripe->sent(number, scheduler_.now());
+  if (Stripe* stripe = legs_.stripe_of(leg)) stripe->sent(number, scheduler_.now());
   // A record acknowledges what the session has received, but not what came by which circuit.
   if (!leg.was_paired) leg.unanswered = 0;
 }
@@ -336,7 +339,7 @@ void Line::emit(Leg& leg, Kind kind, std::uint32_t number, Outbox::Record& recor
 }
 
 bool Line::is_slow() const {
-  if (!timed_ || second_) return false;
+  if (!timed_ || legs_.pair() != nullptr) return false;
   const Duration age = scheduler_.now() - timed_->sent;
   const std::uint32_t moved = moved_ - timed_->moved;
   return age > round_trip_.least() + kLongQueue && moved >= kSomeRecords &&
@@ -347,8 +350,7 @@ bool Line::needs_timing() const { return received_ >= kSomeRecords && outbox_.em
 
 void Line::close() {
   Outbox::Record nothing;
-  if (current_) emit(*current_, Kind::kGoodbye, 0, nothing);
-  if (second_) emit(*second_, Kind::kGoodbye, 0, nothing);
+  legs_.for_each([&](Leg& leg) { emit(leg, Kind::kGoodbye, 0, nothing); });
   hang_up();
   offered_.clear();
   outbox_.discard();
@@ -356,8 +358,10 @@ void Line::close() {
 }
 
 void Line::keep_quicker() {
-  if (!second_) return;
-  keep_only(std::move(second_->carried > current_->carried ? second_ : current_));
+  if (legs_.pair() == nullptr) return;
+  const auto& [first, second] = *legs_.pair();
+  legs_.remove(second.leg->carried > first.leg->carried ? *first.leg : *second.leg);
+  send_again();
   round_trip_.forget();
 }
 
@@ -365,16 +369,15 @@ void Line::suspect() {
   // An answer that comes after all has timed an outage, and not the path.
   timed_.reset();
   window_.forget_flight();
-  if (current_) current_->carrier->suspect();
+  if (connected()) legs_.first()->carrier->suspect();
 }
 
 void Line::rest() {
   round_trip_.rest();
-  for (Leg* leg : {current_.get(), second_.get()}) {
-    if (leg == nullptr) continue;
-    leg->ciphers.rest();
-    leg->carrier->rest();
-  }
+  legs_.for_each([](Leg& leg) {
+    leg.ciphers.rest();
+    leg.carrier->rest();
+  });
 }
 
 }  // namespace lh::session

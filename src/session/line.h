@@ -1,11 +1,9 @@
 #pragma once
 
 #include "base/scheduler.h"
-#include "crypto/cipher.h"
-#include "session/carrier.h"
+#include "session/legs.h"
 #include "session/outbox.h"
 #include "session/round_trip.h"
-#include "session/striping.h"
 
 namespace lh::session {
 
@@ -34,7 +32,8 @@ class Line {
 
   Line(Scheduler& scheduler, SessionBudget& budget, Owner& owner, Duration round_trip);
 
-  // The circuit of the first handshake. A host drops it if the client has already moved on.
+  // The circuit of the first handshake. A host drops it if the client has moved on, or if there is
+  // a circuit already, as when a hello repeats a claim.
   void start(std::unique_ptr<Carrier> carrier, CipherPair ciphers);
   // The client leaves its circuit for this one.
   void move_to(std::unique_ptr<Carrier> carrier, CipherPair ciphers);
@@ -59,18 +58,20 @@ class Line {
   void transmit(bool more = false);
   // Whether more data may be queued.
   bool has_room() const;
+  // How much more its memory allows.
+  std::size_t room() const { return outbox_.room(); }
   // Whether more data would leave at once.
   bool wants_data();
 
   // Says goodbye and frees everything.
   void close();
   // Closes its circuits, and says nothing.
-  void hang_up() { current_.reset(), second_.reset(); }
+  void hang_up() { legs_.clear(); }
   void suspect();
   // Frees what only a busy line needs.
   void rest();
 
-  bool connected() const { return current_ != nullptr; }
+  bool connected() const { return legs_.first() != nullptr; }
   // Closed, or the far side has left or broken the protocol.
   bool over() const { return over_ || outbox_.failed(); }
   bool owed_an_answer() const { return !outbox_.empty(); }
@@ -83,23 +84,6 @@ class Line {
   const RoundTrip& round_trip() const { return round_trip_; }
 
  private:
-  struct Leg {
-    std::unique_ptr<Carrier> carrier;
-    CipherPair ciphers;
-    // Counts of the records that have gone each way on it, and of those not yet acknowledged.
-    std::uint32_t sent = 0;
-    std::uint32_t received = 0;
-    std::uint32_t unanswered = 0;
-    // Both ways, since there have been two.
-    std::uint64_t carried = 0;
-    // It has been one of two. The far side may never hear that the other has closed, and would then
-    // wait for stripe acknowledgements, so they go on.
-    bool was_paired = false;
-    // Only while there are two.
-    std::unique_ptr<Stripe> stripe;
-
-    bool takes_record() const { return (!stripe || stripe->has_room()) && carrier->writable(); }
-  };
   struct Timed {
     std::uint32_t number;
     Time sent;
@@ -110,10 +94,13 @@ class Line {
   std::unique_ptr<Leg> make_leg(std::unique_ptr<Carrier> carrier, CipherPair ciphers);
   void use(std::unique_ptr<Leg> leg);
   void drop(const Leg& leg);
-  bool can_pair() const { return current_ && !second_ && outbox_.in_flight() <= kMostReordered; }
+  bool can_pair() const {
+    return connected() && legs_.pair() == nullptr && outbox_.in_flight() <= kMostReordered;
+  }
   void propose(Leg& leg);
   void use_too(std::unique_ptr<Leg> leg);
-  void keep_only(std::unique_ptr<Leg> leg);
+  // What was in flight may have been on a circuit that is now closed.
+  void send_again();
   bool follow(const Leg& leg, const wire::SessionHeader& header);
   void receive(Leg& leg, MutableBytes payload);
   bool acknowledge(std::uint32_t received);
@@ -123,7 +110,7 @@ class Line {
   void send_queued(bool more);
   // Null if neither takes a new record now.
   Leg* leg_for_record();
-  void repeat_late();
+  void repeat_late(Legs::Pair& pair);
   bool send_ack(Leg& leg);
   void send_record(Leg& leg, std::uint32_t number, Outbox::Record& record);
   void emit(Leg& leg, wire::SessionHeader::Kind kind, std::uint32_t number, Outbox::Record& record);
@@ -132,8 +119,7 @@ class Line {
   SessionBudget& budget_;
   Owner& owner_;
   Outbox outbox_;
-  std::unique_ptr<Leg> current_;
-  std::unique_ptr<Leg> second_;
+  Legs legs_;
   // Set once there has been a second circuit.
   std::unique_ptr<ReorderBuffer> ahead_;
   // Oldest first.

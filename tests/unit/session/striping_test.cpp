@@ -71,6 +71,21 @@ TEST(Striping, EitherCircuitMayBreakOrFreeze) {
   }
 }
 
+// As after a hello that repeats the claim of the session's first.
+TEST(Striping, AnotherFirstCircuitIsDroppedAndDisturbsNothing) {
+  for (const Duration when : {100ms, 6000ms}) {
+    Striped world(kSlow, kSlow);
+    const Talk& talk = world.begin(4 * kMiB);
+    world.clock.advance(when);
+    const auto repeated = std::make_shared<FakeCircuit>(world.clock, kQuick);
+    world.host->start(repeated->end(1), std::move(fresh_keys(world.random)[1]));
+    world.finish(talk);
+    EXPECT_EQ(talk.visitor.received, 4 * kMiB);
+    EXPECT_EQ(repeated->sent_by(1), 0U);
+    EXPECT_EQ(world.resumes, 0);
+  }
+}
+
 TEST(Striping, AnIdleSessionKeepsOnlyTheQuickerCircuit) {
   Striped world(kSlow, kQuick);
   world.finish(world.begin(kMiB));

@@ -33,13 +33,15 @@ struct Talk {
 // of its own, which is how the host finds its backend.
 class World {
  public:
-  explicit World(PathShape shape = {}, std::uint64_t seed = 1, std::size_t limit = 512 * kMiB)
+  explicit World(PathShape shape = {}, std::uint64_t seed = 1, std::size_t limit = 512 * kMiB,
+                 SessionBudget* clients = nullptr)
       : random(seed), shape(shape), client_budget(limit), host_budget(limit), noise_(65521) {
     random.fill(noise_);
     circuit = std::make_shared<FakeCircuit>(clock, shape);
     auto keys = fresh_keys(random);
-    client = std::make_unique<Session>(Side::kClient, clock, client_budget, circuit->end(0),
-                                       std::move(keys[0]), 2 * shape.one_way);
+    client = std::make_unique<Session>(Side::kClient, clock,
+                                       clients != nullptr ? *clients : client_budget,
+                                       circuit->end(0), std::move(keys[0]), 2 * shape.one_way);
     begin_host();
     host->start(circuit->end(1), std::move(keys[1]));
     client->on_ended = [this] { client.reset(); };

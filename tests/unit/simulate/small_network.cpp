@@ -1,0 +1,72 @@
+#include "small_network.h"
+
+#include "crypto/address.h"
+
+namespace lh::sim {
+namespace {
+
+constexpr std::string_view kNetwork = R"(
+duration_s = 600
+warm_up_s = 30
+lead_in_s = 0
+[[machines]]
+name = "network"
+count = 24
+authorities = 1
+relays = 24
+delay_ms = 2
+[[machines]]
+name = "origins"
+count = 2
+delay_ms = 2
+[[machines]]
+name = "client"
+count = 1
+delay_ms = 13
+)";
+
+}  // namespace
+
+SmallNetwork::SmallNetwork(std::uint64_t seed, const std::string& line, bool rides)
+    : cast(Scenario::parse(std::string(kNetwork) + line, "network"), seed) {
+  const BuiltIn backend = [this](const auto&...) {
+    return std::make_unique<Talker>(kAnswerSize, at_host);
+  };
+  const auto service = [&](const std::string& name, const Secret& key) {
+    return ServiceConfig{
+        .name = name, .ports = {{80, {.built_in = backend}}}, .key = key, .early_data = true};
+  };
+  launch<Host>(host, {.network = cast.network,
+                      .state = kState,
+                      .services = {service("first", services[0]), service("second", services[1])},
+                      .points_at_seats = true});
+  launch<Client>(client, {.origin = {.network = cast.network}, .hello_in_lookup = rides});
+  run_for(10s);
+}
+
+SmallNetwork::~SmallNetwork() {
+  const Acting acting(client.node);
+  calls.clear();
+}
+
+Member& SmallNetwork::add(std::size_t group, std::size_t machine, Role role) {
+  cast.fabric.run_until(cast.zero);
+  return cast.add(*cast.machines[group][machine], group, role);
+}
+
+void SmallNetwork::call(const Secret& service, std::uint8_t identity,
+                        const std::function<void(Call&)>& prepare) {
+  client.process->defer([=, this] {
+    const Visitor who{{{identity}}, IdentityKey(service).public_key()};
+    prepare(*calls.emplace_back(inside<Client>(client).connect({who, 80})));
+  });
+}
+
+Member& SmallNetwork::clients_guard(const Secret& service) {
+  const Acting acting(client.node);
+  const Colour colour = lh::other(colour_of(IdentityKey(service).public_key()));
+  const NodeId id = inside<Client>(client).origin().guard_trunk(colour)->guard().id;
+  return *std::ranges::find(cast.members, id, [](const Member& each) { return each.history.id; });
+}
+
+}  // namespace lh::sim

@@ -1,0 +1,79 @@
+#pragma once
+
+#include "client/client.h"
+#include "director.h"
+#include "running.h"
+#include "service/host.h"
+
+namespace lh::sim {
+
+// What the applications at one end of some streams have seen.
+struct Heard {
+  std::size_t bytes = 0;
+  int open = 0;
+};
+
+// An application that takes all that comes, and sends that much before it ends its stream. With no
+// size it sends nothing, and stays.
+class Talker final : public Pipe {
+ public:
+  Talker(std::optional<std::size_t> size, Heard& heard) : left_(size), heard_(heard) {
+    ++heard_.open;
+  }
+  ~Talker() override { --heard_.open; }
+
+  Transfer read(MutableBytes into) override {
+    if (!left_) return {Transfer::kWouldBlock};
+    const std::size_t size = std::min(*left_, into.size());
+    std::ranges::fill(into.first(size), 0);
+    *left_ -= size;
+    return {size > 0 ? Transfer::kDone : Transfer::kEnded, size};
+  }
+  Transfer write(ByteSpan bytes) override {
+    heard_.bytes += bytes.size();
+    return {Transfer::kDone, bytes.size()};
+  }
+  void when_readable(Task /*task*/) override {}
+  void when_writable(Task /*task*/) override {}
+  void when_reset(Task /*task*/) override {}
+  void shut_down_writing() override {}
+  void finish() override {}
+
+ private:
+  std::optional<std::size_t> left_;
+  Heard& heard_;
+};
+
+// 24 relays, a host with two services that answer on port 80, a client, and room for one more node.
+class SmallNetwork {
+ public:
+  static constexpr std::size_t kAnswerSize = 20'000;
+
+  // `line` has a scenario's settings for the client's machine.
+  explicit SmallNetwork(std::uint64_t seed, const std::string& line = "", bool rides = false);
+  SmallNetwork(const SmallNetwork&) = delete;
+  SmallNetwork& operator=(const SmallNetwork&) = delete;
+  ~SmallNetwork();
+
+  void run_for(Duration span) { cast.fabric.run_until(cast.fabric.now() + span); }
+  // Each identity has a session of its own. `prepare` runs in the client, and sets the callbacks.
+  void call(const Secret& service, std::uint8_t identity,
+            const std::function<void(Call&)>& prepare);
+  Member& clients_guard(const Secret& service);
+
+  Random random{1};
+  const std::array<Secret, 2> services{random.draw<Secret>(), random.draw<Secret>()};
+  Heard at_host;
+  Heard at_client;
+  Cast cast;
+  Director director{cast, false};
+  Member& host = add(1, 0, Role::kHost);
+  Member& other = add(1, 1, Role::kClient);
+  Member& client = add(2, 0, Role::kClient);
+  std::vector<std::unique_ptr<Call>> calls;
+
+ private:
+  Member& add(std::size_t group, std::size_t machine, Role role);
+};
+
+}  // namespace lh::sim
