@@ -25,11 +25,19 @@ std::size_t SessionBudget::window(std::size_t wanted) const {
   return std::clamp(std::min(wanted, fair), kBaseWindow, kMostWindow);
 }
 
+// Each takes its share of the moment, and keeps it until it is acknowledged. A sixteenth leaves
+// room for the sum of those shares when thousands begin one after another.
+std::size_t SessionBudget::room_for_sender() const {
+  if (!is_short()) return kMostWindow;
+  return std::max<std::size_t>(limit_ / 16 / (whole_.senders_ + 1), 1);
+}
+
 void SessionBudget::Share::hold(std::size_t bytes) {
   if (bytes == 0) return;
   if (held_ == 0) {
     place_ = budget_.holders_.insert(budget_.holders_.end(), this);
     old_ = bytes;
+    if (use_ == Use::kSending) ++budget_.whole_.senders_;
   }
   held_ += bytes;
   for (SessionBudget* part = &budget_; part != nullptr; part = part->parent_) part->held_ += bytes;
@@ -47,6 +55,7 @@ void SessionBudget::Share::release(std::size_t bytes) {
   old_ -= std::min(old_, bytes);
   if (held_ == 0) {
     budget_.holders_.erase(place_);
+    if (use_ == Use::kSending) --budget_.whole_.senders_;
   } else if (old_ == 0) {
     old_ = held_;
     budget_.holders_.splice(budget_.holders_.end(), budget_.holders_, place_);

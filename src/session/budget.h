@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <list>
 
 #include "base/callback.h"
@@ -32,11 +33,18 @@ class SessionBudget {
   // As near to `wanted` as one buffer may have now, and at least kBaseWindow.
   std::size_t window(std::size_t wanted) const;
 
+  // The most that one sender may have unacknowledged. A sender can always wait, so when memory is
+  // short they share a small part of it, and leave the rest for what cannot be refused.
+  std::size_t room_for_sender() const;
+
   // One buffer's part.
   class Share {
    public:
+    enum class Use : std::uint8_t { kReceiving, kSending };
+
     // `evict` must free the buffer, and do nothing else until later: it runs inside any `hold`.
-    Share(SessionBudget& budget, Task evict) : budget_(budget), evict_(std::move(evict)) {}
+    Share(SessionBudget& budget, Task evict, Use use = Use::kReceiving)
+        : budget_(budget), evict_(std::move(evict)), use_(use) {}
     Share(const Share&) = delete;
     Share& operator=(const Share&) = delete;
     ~Share() { release(held_); }
@@ -50,6 +58,7 @@ class SessionBudget {
    private:
     SessionBudget& budget_;
     Task evict_;
+    const Use use_;
     std::size_t held_ = 0;
     // What is left of the bytes that it held when it last went to the back of the list.
     std::size_t old_ = 0;
@@ -66,6 +75,8 @@ class SessionBudget {
   std::size_t limit_;
   // With its parts.
   std::size_t held_ = 0;
+  // Of the whole: the senders that hold anything.
+  std::size_t senders_ = 0;
   // Those that hold anything. The front has gone longest without turning over, which a trickle
   // of reads or acknowledgements does not hide.
   std::list<Share*> holders_;

@@ -12,10 +12,18 @@ constexpr std::size_t kLongestBlock = 32;
 }  // namespace
 
 Outbox::Outbox(SessionBudget& budget, Task evicted)
-    : share_(budget, [this, evicted = std::move(evicted)] {
-        discard();
-        evicted();
-      }) {}
+    : share_(
+          budget,
+          [this, evicted = std::move(evicted)] {
+            discard();
+            evicted();
+          },
+          SessionBudget::Share::Use::kSending) {}
+
+std::size_t Outbox::room() const {
+  const std::size_t most = std::min(window_, share_.budget().room_for_sender());
+  return most - std::min(most, share_.held());
+}
 
 void Outbox::discard() {
   failed_ = true;
@@ -38,11 +46,11 @@ void Outbox::add_record() {
   ++count_;
 }
 
-MutableBytes Outbox::room(std::size_t least) {
+MutableBytes Outbox::space_for(std::size_t least) {
   const bool last_was_sent = fresh_number_ - first_number_ == count_;
   if (last_was_sent || wire::kRecordSize - last().size < least) {
     add_record();
-    past_window_ = has_room() ? 0 : past_window_ + 1;
+    past_window_ = share_.held() < window_ ? 0 : past_window_ + 1;
   }
   return MutableBytes(last().bytes).subspan(wire::kSessionHeaderSize + last().size);
 }
@@ -55,7 +63,7 @@ void Outbox::charge() {
 void Outbox::add(const wire::Frame& frame) {
   if (failed_) return;
   const Bytes bytes = wire::encode(frame);
-  std::ranges::copy(bytes, room(bytes.size()).begin());
+  std::ranges::copy(bytes, space_for(bytes.size()).begin());
   last().size += bytes.size();
   charge();
 }
@@ -65,7 +73,7 @@ void Outbox::add_data(wire::StreamId stream, ByteSpan data) {
   wire::frame::Data frame{stream};
   Bytes header;
   while (!data.empty()) {
-    const MutableBytes into = room(wire::kDataHeaderSize + 1);
+    const MutableBytes into = space_for(wire::kDataHeaderSize + 1);
     const std::size_t size = std::min(data.size(), into.size() - wire::kDataHeaderSize);
     if (size != frame.size) {
       frame.size = static_cast<std::uint16_t>(size);

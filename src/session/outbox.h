@@ -40,7 +40,8 @@ class Outbox {
   // In records: all that it holds, and those of them that have left on this circuit.
   std::size_t size() const { return count_; }
   std::size_t in_flight() const { return next_number_ - first_number_; }
-  bool has_room() const { return share_.held() < window_; }
+  // For more data, in bytes.
+  std::size_t room() const;
   // Records were lost to the budget, or the far side makes it grow and acknowledges nothing.
   bool failed() const { return failed_; }
   void discard();
@@ -48,7 +49,7 @@ class Outbox {
  private:
   Record& last() { return blocks_.back().back(); }
   void add_record();
-  MutableBytes room(std::size_t least);
+  MutableBytes space_for(std::size_t least);
   void charge();
 
   // Side by side, since a fast stream otherwise waits on memory for each one.

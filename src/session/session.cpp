@@ -255,7 +255,7 @@ void Session::collect() {
     to_collect_.pop_front();
     Stream* stream = find(id);
     if (stream == nullptr) continue;
-    stream->collect(MutableBytes(scratch).first(read_size_));
+    stream->collect(MutableBytes(scratch).first(std::clamp(line_.room(), kLeastRead, read_size_)));
     if (stream->over()) wants_to_deliver(id);
     watchdog_.saw_data();
     line_.transmit(true);

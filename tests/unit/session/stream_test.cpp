@@ -445,6 +445,22 @@ TEST(Windows, SteadyReadersAreSlowedAndNotReset) {
   EXPECT_THAT(world.faults, IsEmpty());
 }
 
+TEST(Windows, SendersThatAreShortOfMemoryWait) {
+  // Their first windows come to six times the budget, and each begins before any is acknowledged.
+  SessionBudget client(16 * kMiB);
+  std::deque<World> sessions;
+  for (int i = 0; i < 100; ++i) {
+    World& world = sessions.emplace_back(PathShape{}, i, 512 * kMiB, &client);
+    world.open().visitor.write(kMiB);
+    world.clock.advance(10ms);
+  }
+  for (World& world : sessions) {
+    const Talk& talk = world.talks[0];
+    world.run_until([&] { return talk.backend.received == kMiB || talk.visitor.saw_reset; });
+    ASSERT_EQ(talk.backend.received, kMiB);
+  }
+}
+
 TEST(Windows, PastTheBudgetTheServiceAndSessionThatHoldMostPay) {
   SessionBudget host(1000);
   SessionBudget quiet(&host);
