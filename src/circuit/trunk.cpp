@@ -66,10 +66,15 @@ void Trunk::measure() {
   context_.workers.run([] {}, lifetime_.guard([this, now] { send_echo(now, {}); }));
 }
 
-void Trunk::send_echo(Time begun, ByteSpan message) {
+void Trunk::time_queue(std::function<void(Duration)> then) {
+  if (ready()) return send_echo(context_.loop.now(), {}, std::move(then));
+  if (!ended_) await(lifetime_.guard([=, this](bool /*refused*/) { time_queue(then); }));
+}
+
+void Trunk::send_echo(Time begun, ByteSpan message, std::function<void(Duration)> then) {
   if (!ready() || echoes_.size() == kMostEchoes) return;
   if (echoes_.empty() && path().size() == 1) circuit_->watch_guard();
-  echoes_.push_back({begun, context_.loop.now()});
+  echoes_.push_back({begun, context_.loop.now(), std::move(then)});
   circuit_->send(message);
 }
 
@@ -106,7 +111,7 @@ void Trunk::ask_for_terms(std::optional<wire::Luck> begun, Task then) {
 void Trunk::hear_echo(ByteSpan message) {
   const auto echo = wire::decode<wire::Echo>(message);
   if (!echo || echoes_.empty()) return circuit_->abandon();
-  const auto [begun, sent] = echoes_.front();
+  const auto [begun, sent, timed] = std::move(echoes_.front());
   echoes_.pop_front();
   if (is_entrance()) terms_ = echo->terms;
   const bool held_back = context_.yields && terms_.least_luck > 0;
@@ -123,6 +128,7 @@ void Trunk::hear_echo(ByteSpan message) {
   purse_->set_terms(terms_);
   purse_->hold(holds_forks_);
   if (path().size() == 1) context_.on_terms();
+  if (timed) timed(told_at_ - sent - context_.links.quickest(path()[0]).value_or(0s));
 }
 
 void Trunk::tell(bool refused) {

@@ -35,6 +35,9 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
   // echo to learn that: now, or with a share of the forks.
   void measure();
   void measure_with_forks() { measured_ = true; }
+  // Sends an echo behind all that is queued for the guard, once it is ready. If the answer comes,
+  // `then` is told how much later than the link's quickest that was.
+  void time_queue(std::function<void(Duration)> then);
   // How long the oldest echo has been unanswered.
   Duration owed_for() const {
     return echoes_.empty() ? 0s : context_.loop.now() - echoes_.front().sent;
@@ -60,7 +63,7 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
 
  private:
   bool is_entrance() const { return path().size() == context_.entrance + 1; }
-  void send_echo(Time begun, ByteSpan message);
+  void send_echo(Time begun, ByteSpan message, std::function<void(Duration)> then = {});
   void hear_echo(ByteSpan message);
   void tell(bool refused);
   void retire();
@@ -78,6 +81,7 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
   struct SentEcho {
     Time begun;
     Time sent;
+    std::function<void(Duration)> then;
   };
   std::list<SentEcho> echoes_;
   Time next_echo_ = Time::min();

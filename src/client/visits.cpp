@@ -29,6 +29,14 @@ RosterRings rings_behind(Origin& origin, Colour colour, Lookup::Purpose purpose)
   return rings;
 }
 
+LinePace pace_behind(Origin& origin, Colour colour) {
+  return {origin.loop(), [&origin, colour](std::function<void(Duration)> then) {
+            const auto trunk = origin.guard_trunk(colour);
+            if (trunk) trunk->time_queue(std::move(then));
+            return trunk != nullptr;
+          }};
+}
+
 }  // namespace
 
 class Visits::Port final : public VisitPort {
@@ -45,6 +53,7 @@ class Visits::Port final : public VisitPort {
                  .early = std::move(early),
                  .circuits = std::make_shared<VisitCircuits>(
                      visits.origin_, colour(), visits.offered_to(visitor_, resume || moved))},
+        turn_(visits.paces_.at(static_cast<std::size_t>(colour()))),
         ticket_(visits.origin_.loop().intake()),
         admission_(visits.origin_, colour()) {
     admission_.on_revoked = [this] {
@@ -78,7 +87,6 @@ class Visits::Port final : public VisitPort {
     return listed == nullptr || (listed->down_since && *listed->down_since < long_ago);
   }
 
-  // The newest goes first, so that in an overload those that are served have not waited.
   void await_turn(Task begin) override {
     if (visits_.keys_ != nullptr && !visitor_.keyless && !request_.client_key &&
         !std::exchange(asked_for_key_, true)) {
@@ -88,12 +96,15 @@ class Visits::Port final : public VisitPort {
       };
       return visits_.keys_->find(visitor_.service, lifetime_.guard(found));
     }
-    // Newer visits must not bury work that is under way.
+    // Newer visits must not bury work that is under way. Among themselves the newest goes first, so
+    // that in an overload those that are served have not waited.
     if (under_way_) {
-      return ticket_.enter(Loop::kResumes, Intake::Ticket::Place::kLast, std::move(begin));
+      return ticket_.enter(Loop::kResumes, Intake::Ticket::Place::kLast,
+                           [this, begin = std::move(begin)] { turn_.await(true, begin); });
     }
+    const Task admit = [this, begin = std::move(begin)] { admission_.await(begin); };
     ticket_.enter(Loop::kVisits, Intake::Ticket::Place::kFirst,
-                  [this, begin = std::move(begin)] { admission_.await(begin); });
+                  [this, admit] { turn_.await(false, admit); });
   }
 
   std::optional<Fetched> cached() override { return home_ ? home_ : remembered(); }
@@ -186,6 +197,7 @@ class Visits::Port final : public VisitPort {
   Introducer::Request request_;
   bool under_way_ = request_.resume.has_value();
   std::optional<Period> period_;
+  LinePace::Turn turn_;
   Intake::Ticket ticket_;
   VisitAdmission admission_;
   // From `ride` to the lookup that follows.
@@ -197,7 +209,11 @@ class Visits::Port final : public VisitPort {
 };
 
 Visits::Visits(Origin& origin, Workers& solvers, SessionBudget& budget, Path state)
-    : origin_(origin), solvers_(solvers), budget_(budget), state_(std::move(state)) {}
+    : origin_(origin),
+      solvers_(solvers),
+      budget_(budget),
+      state_(std::move(state)),
+      paces_{pace_behind(origin, Colour::kAmber), pace_behind(origin, Colour::kBlue)} {}
 
 std::unique_ptr<Visit> Visits::start(const Destination& destination,
                                      const std::optional<wire::Ticket>& resume,

@@ -5,6 +5,7 @@
 #include "circuit/origin.h"
 #include "circuit/passenger.h"
 #include "client/keyring.h"
+#include "client/line_pace.h"
 #include "client/visit.h"
 #include "proxy/dialect.h"
 #include "session/tunnel.h"
@@ -71,6 +72,7 @@ class Visits {
   Lru<Visitor, Fetched> descriptors_{kMostDescriptors};
   Lru<Visitor, std::shared_ptr<Offered>> offered_{kMostDescriptors};
   std::array<bool, 2> ready_{};
+  std::array<LinePace, 2> paces_;
   bool quick_connect_ = false;
   bool hello_in_lookup_ = false;
   std::uint64_t visits_ = 0;

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <list>
+#include <optional>
+
+#include "base/scheduler.h"
+
+namespace lh {
+
+// Begins a client's visits, behind its guard of one colour, no faster than its line carries them.
+// Hundreds that begin at once would share a thin line evenly, and all run out of time. They go in
+// batches, and while more wait, the guard's echo behind each batch sizes the next. Only the guard
+// has a say, so no service can hold up the visits to another. It must outlive its turns.
+class LinePace {
+ public:
+  // Sends an echo behind all that is queued for the guard, and may call back with how long it
+  // stood in queues. False if no guard answers.
+  using Echo = std::function<bool(std::function<void(Duration)>)>;
+
+  LinePace(Scheduler& scheduler, Echo echo) : scheduler_(scheduler), echo_(std::move(echo)) {}
+
+  // A place in the queue. Destroying it gives that up.
+  class Turn {
+   public:
+    explicit Turn(LinePace& pace) : pace_(pace) {}
+    Turn(const Turn&) = delete;
+    Turn& operator=(const Turn&) = delete;
+    ~Turn() { leave(); }
+
+    // `begin` may run at once. Work for sessions goes first, in order. Of new visits the newest
+    // goes first.
+    void await(bool for_session, Task begin);
+
+   private:
+    friend class LinePace;
+    void leave();
+
+    LinePace& pace_;
+    std::list<Turn*>* queue_ = nullptr;
+    std::list<Turn*>::iterator place_;
+    Task begin_;
+  };
+
+ private:
+  static constexpr std::size_t kFirstBatch = 8;
+
+  bool has_waiters() const { return !for_sessions_.empty() || !visits_.empty(); }
+  void renew_batch();
+  void begin_first_of(std::list<Turn*>& queue);
+  void ask();
+  void hear(Duration queued);
+
+  Scheduler& scheduler_;
+  const Echo echo_;
+  std::list<Turn*> for_sessions_;
+  std::list<Turn*> visits_;
+  std::size_t batch_ = kFirstBatch;
+  std::size_t begun_ = 0;
+  Time batch_began_ = Time::min();
+  // The queue that was left with one visit at a time, which is therefore other traffic's.
+  std::optional<Duration> standing_;
+  // It runs from when a visit has to wait until an echo comes.
+  Timer ask_{scheduler_};
+  // Of the echoes behind this batch.
+  Lifetime echoes_;
+};
+
+}  // namespace lh

@@ -1,0 +1,120 @@
+#include "client/line_pace.h"
+
+#include <gmock/gmock.h>
+
+#include "support/manual_scheduler.h"
+
+namespace lh {
+namespace {
+
+// A line that carries one visit's bytes in `cost`, and a guard 50 ms away.
+struct LinePaceTest : testing::Test {
+  void start(int count, bool for_session = false) {
+    for (int i = 0; i < count; ++i) {
+      LinePace::Turn& turn = turns.emplace_back(pace);
+      turn.await(for_session, [this, number = turns.size()] {
+        free_at = std::max(free_at, clock.now()) + cost;
+        longest_queue = std::max(longest_queue, free_at - clock.now());
+        begun.push_back(number);
+      });
+    }
+  }
+  bool echo(const std::function<void(Duration)>& then) {
+    ++echoes;
+    const Duration queued = std::max(free_at, clock.now()) - clock.now() + standing;
+    if (!frozen) timers.emplace_back(clock).start(queued + 50ms, [=] { then(queued); });
+    return has_guard;
+  }
+
+  ManualScheduler clock;
+  Duration cost{};
+  Duration standing{};
+  bool frozen = false;
+  bool has_guard = true;
+  Time free_at;
+  Duration longest_queue{};
+  int echoes = 0;
+  std::vector<std::size_t> begun;
+  std::deque<Timer> timers;
+  LinePace pace{clock, [this](const auto& then) { return echo(then); }};
+  std::deque<LinePace::Turn> turns;
+};
+
+TEST_F(LinePaceTest, AFewVisitsAtATimeNeverWaitAndCostNoEcho) {
+  for (std::size_t second = 1; second <= 20; ++second) {
+    start(8);
+    EXPECT_EQ(begun.size(), 8 * second);
+    clock.advance(1s);
+  }
+  EXPECT_EQ(echoes, 0);
+}
+
+TEST_F(LinePaceTest, AThinLineIsKeptBusyWithAShortQueue) {
+  cost = 100ms;
+  start(200, true);
+  clock.advance(23s);
+  EXPECT_EQ(begun.size(), 200U);
+  EXPECT_LE(longest_queue, 8 * cost);
+}
+
+TEST_F(LinePaceTest, AQuickLineTakesAThousandInAFewRoundTripsAndThenAsManyASecondAtOnce) {
+  start(1000);
+  clock.advance(310ms);
+  EXPECT_EQ(begun.size(), 1000U);
+  for (int step = 0; step < 3000; ++step) {
+    start(1);
+    clock.advance(1ms);
+  }
+  const int before = echoes;
+  for (int step = 0; step < 5000; ++step) {
+    start(1);
+    clock.advance(1ms);
+  }
+  EXPECT_EQ(echoes, before);
+}
+
+TEST_F(LinePaceTest, AnEarlierBurstLetsNoLaterOneInAtOnce) {
+  start(1000);
+  clock.advance(10s + 1s);
+  start(1000);
+  EXPECT_EQ(begun.size(), 1008U);
+}
+
+TEST_F(LinePaceTest, AQueueThatOthersKeepFullIsAllowedFor) {
+  standing = 1s;
+  start(40);
+  clock.advance(7s);
+  EXPECT_EQ(begun.size(), 40U);
+}
+
+TEST_F(LinePaceTest, SessionsGoFirstInOrderAndThenTheNewestVisit) {
+  start(8);
+  begun.clear();
+  start(2);
+  start(2, true);
+  clock.advance(1s);
+  EXPECT_THAT(begun, testing::ElementsAre(11, 12, 10, 9));
+}
+
+TEST_F(LinePaceTest, ALostEchoIsSentAgainAndATurnThatWasGivenUpNeverBegins) {
+  frozen = true;
+  start(10, true);
+  clock.advance(5s);
+  EXPECT_EQ(begun.size(), 8U);
+  turns.pop_back();
+  frozen = false;
+  clock.advance(2s);
+  EXPECT_EQ(begun.size(), 9U);
+}
+
+TEST_F(LinePaceTest, WithNoGuardNewVisitsBeginAndSessionsWait) {
+  frozen = true;
+  has_guard = false;
+  start(20);
+  start(20, true);
+  clock.advance(1s);
+  EXPECT_EQ(begun.size(), 20U);
+}
+
+}  // namespace
+}  // namespace lh

@@ -1,0 +1,46 @@
+// A client on a home line has more to begin at once than the line carries.
+#include <gmock/gmock.h>
+
+#include "small_network.h"
+
+namespace lh::sim {
+namespace {
+
+struct ThinClient : testing::TestWithParam<std::uint64_t> {
+  void open_stream(std::uint8_t identity) {
+    network.call(network.services[0], identity, [this](Call& call) {
+      call.on_open = [&] {
+        call.attach(std::make_unique<Talker>(std::nullopt, network.at_client));
+      };
+      call.on_failed = [this](const Failure& failure) { faults.push_back(failure.fault); };
+    });
+  }
+
+  std::vector<Fault> faults;
+  SmallNetwork network{GetParam(), "up_mbit = 0.5\ndown_mbit = 8\nqueue_ms = 300\n"};
+};
+
+TEST_P(ThinClient, ServesABurstInTurnOrSaysThatItIsOverloaded) {
+  for (std::uint8_t identity = 0; identity < 200; ++identity) open_stream(identity);
+  network.run_for(40s);
+  EXPECT_THAT(faults, testing::Each(Fault::kOverloaded));
+  EXPECT_EQ(network.at_client.open + faults.size(), 200U);
+  EXPECT_GT(network.at_client.open, 20);
+}
+
+TEST_P(ThinClient, ResumesAllItsSessionsWhenItsGuardDies) {
+  for (std::uint8_t identity = 0; identity < 120; ++identity) {
+    open_stream(identity);
+    network.run_for(700ms);
+  }
+  network.run_for(20s);
+  ASSERT_EQ(network.at_client.open, 120);
+  kill(network.clients_guard(network.services[0]));
+  network.run_for(90s);
+  EXPECT_EQ(network.at_client.open, 120);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ThinClient, testing::Values(1, 2));
+
+}  // namespace
+}  // namespace lh::sim
