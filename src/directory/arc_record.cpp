@@ -42,7 +42,11 @@ void note_sure(const SeatContext& context, const Seating& seating) {
 std::optional<Generation> sure_at(const SeatContext& context, const Seating& seating) {
   const Shelf& shelf = context.shelf;
   if (const auto stored = shelf.record(seating.arc, seating.seed).sure_at) return stored;
-  return shelf.was_sure_before_upgrade(seating.arc) ? std::optional<Generation>(0) : std::nullopt;
+  if (!shelf.was_sure_before_upgrade(seating.arc)) return std::nullopt;
+  // A seat that was not complete at the upgrade must not seem to have caught up since.
+  const SeatState* seat = seating.find(context.id);
+  if (seat == nullptr || seat->joined > 0) return 0;
+  return first_height(shelf.sure_epoch_before_upgrade(seating.arc, seating.seed));
 }
 
 std::optional<wire::DiskState> disk_state(const SeatContext& context, const Seating& seating) {

@@ -189,15 +189,9 @@ bool CatchUp::enough(const wire::DiskState& own) {
   // Entries that a recovery entry left out may have given the seats to others, who then took
   // descriptors. Of k seats that have been sure since, one has truly copied them. Otherwise a
   // quorum has a disk that names them.
-  Seats since_recovery = seats_;
-  for (SeatHistory& seat : since_recovery) {
-    for (SeatHolder& holder : seat)
-      holder.joined = std::max(holder.joined, first_height(epoch_of(seating_.generation)));
-  }
-  if (has_read(since_recovery, {.read = seating_.k}, own, room)) return true;
+  if (were_sure_in(epoch_of(seating_.generation), own)) return true;
   goal.sealed = std::max(goal.sealed, goal.read);
-  // An earlier release's entries also said which seats had missed a descriptor.
-  if (seating_.unanimous) goal.read = all;
+  if (seating_.unanimous && may_lack_marks(own)) goal.read = all;
   ReadingGoal lost_goal = goal;
   lost_goal.sealed = seal_quorum_;
   // It may have made them up, so a peer whose memberships cannot be read is only a seat that is
@@ -209,6 +203,40 @@ bool CatchUp::enough(const wire::DiskState& own) {
       unmet.push_back(peer.id);
   }
   return has_read_lost(own, lost_goal, own, room) && has_read(seats_, goal, own, room, unmet);
+}
+
+// Whether k of the seats that it has read have been sure in that epoch or a later one.
+bool CatchUp::were_sure_in(Epoch epoch, const wire::DiskState& own) {
+  Seats seats = seats_;
+  for (SeatHistory& seat : seats) {
+    for (SeatHolder& holder : seat) holder.joined = std::max(holder.joined, first_height(epoch));
+  }
+  std::size_t room = std::numeric_limits<std::size_t>::max();
+  return has_read(seats, {.read = seating_.k}, own, room);
+}
+
+// An earlier release's entries also said which seats had missed a descriptor. Only this release
+// stores memberships, so one of an epoch shows which seats were complete when that release's
+// entries in it ended. If they are those of the present roster, no such word was left out.
+bool CatchUp::may_lack_marks(const wire::DiskState& own) {
+  const auto same_founder = [](const SeatHistory& then, const SeatHistory& now) {
+    return !then.empty() && then.back() == now.back();
+  };
+  const Epoch drawn = epoch_of(ring_of(context_, seating_).record().height);
+  for (Epoch epoch = epoch_of(seating_.generation); epoch-- > drawn;) {
+    const auto vouches = [&](const wire::DiskState& disk) {
+      return std::ranges::any_of(disk.earlier, [&](const wire::Membership& members) {
+        return epoch_of(members.generation) == epoch &&
+               std::ranges::equal(members.seats, seats_, same_founder);
+      });
+    };
+    const auto peer_vouches = [&](const Peer& peer) {
+      return peer.copy && vouches(peer.copy->disk);
+    };
+    if (!vouches(own) && std::ranges::none_of(peers_, peer_vouches)) return true;
+    if (were_sure_in(epoch, own)) break;
+  }
+  return false;
 }
 
 bool CatchUp::has_read_lost(const wire::DiskState& namer, const ReadingGoal& goal,

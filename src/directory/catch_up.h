@@ -51,6 +51,8 @@ class CatchUp {
   void review();
   void add_peer(const NodeId& id);
   bool enough(const wire::DiskState& own);
+  bool were_sure_in(Epoch epoch, const wire::DiskState& own);
+  bool may_lack_marks(const wire::DiskState& own);
   bool has_read_lost(const wire::DiskState& namer, const ReadingGoal& goal,
                      const wire::DiskState& own, std::size_t& room);
   // It also adds the relays that those seats turn out to need, while there is `room`.

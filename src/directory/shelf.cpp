@@ -15,6 +15,7 @@ constexpr std::uint64_t kOverdraftShares = 4;
 
 // The descriptors come last, oldest period first. Release 0.3.0 used the keys {0, 1} to {0, 3}.
 constexpr ByteArray<1> kPastKey{0};
+constexpr ByteArray<2> kFarewellKey{0, 2};
 constexpr ByteArray<2> kArcRecordsKey{0, 4};
 constexpr ByteArray<1> kDescriptorKeys{1};
 
@@ -62,6 +63,7 @@ Shelf::Shelf(Scheduler& scheduler, Store& store, std::uint64_t limit, Incarnatio
       store_(store),
       limit_(limit),
       past_(stored<Past>(store, kPastKey).value_or(Past{})),
+      farewell_(stored<Farewell>(store, kFarewellKey).value_or(Farewell{})),
       records_(stored<ArcRecords>(store, kArcRecordsKey).value_or(ArcRecords{})),
       saved_records_(records_),
       flush_(scheduler) {
@@ -131,6 +133,12 @@ const Shelf::ArcRecord* Shelf::saved_record(const wire::ArcName& arc, const Dige
 bool Shelf::was_sure_before_upgrade(const wire::ArcName& arc) const {
   return std::ranges::any_of(
       past_.arcs, [&](const OldArcMark& mark) { return mark.arc == arc && mark.once_sure; });
+}
+
+Epoch Shelf::sure_epoch_before_upgrade(const wire::ArcName& arc, const Digest& seed) const {
+  const auto seat = std::ranges::find(farewell_.seats, arc, &Farewell::Seat::arc);
+  if (seat == farewell_.seats.end() || !seat->sure_for) return 0;
+  return seat->sure_for->seed == seed ? seat->sure_for->epoch : 0;
 }
 
 void Shelf::tidy(Period oldest, Period oldest_derived) {

@@ -70,6 +70,8 @@ class Shelf {
   const std::vector<Incarnation>& incarnations() const { return past_.incarnations; }
   // Whether a seat was sure of the arc with this disk, under a release before 0.4.0.
   bool was_sure_before_upgrade(const wire::ArcName& arc) const;
+  // The epoch in which it was so when release 0.3.0 last stopped cleanly, or else 0.
+  Epoch sure_epoch_before_upgrade(const wire::ArcName& arc, const Digest& seed) const;
 
   // Erases the periods before `oldest`, and the derived rings before `oldest_derived`. It also
   // tries again to save records that could not be saved.
@@ -93,6 +95,25 @@ class Shelf {
     // Only releases before 0.4.0 added to these.
     std::vector<OldArcMark> arcs;
     LH_FIELDS(incarnations, arcs)
+  };
+  // What release 0.3.0 stored as it stopped.
+  struct Farewell {
+    struct Basis {
+      Height unused = 0;
+      Epoch epoch = 0;
+      Digest seed;
+      LH_FIELDS(unused, epoch, seed)
+    };
+    struct Seat {
+      wire::ArcName arc;
+      std::optional<Basis> sure_for;
+      std::optional<Generation> unused;
+      bool also_unused = false;
+      LH_FIELDS(arc, sure_for, unused, also_unused)
+    };
+    Incarnation unused;
+    std::vector<Seat> seats;
+    LH_FIELDS(unused, seats)
   };
   using ArcRecords = std::vector<ArcRecord>;
   struct Write {
@@ -125,6 +146,7 @@ class Shelf {
   // What each peer has brought past the limit, since it was last half empty.
   std::map<NodeId, std::uint64_t> overdrafts_;
   Past past_;
+  const Farewell farewell_;
   ArcRecords records_;
   ArcRecords saved_records_;
   bool records_unsaved_ = true;
