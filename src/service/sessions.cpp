@@ -150,7 +150,8 @@ HostTunnel* Sessions::begin(const Promise& promise) {
     open(session, stream, wanted);
   };
   session.tunnel->promise = [this, &session](const wire::frame::Ask& ask) {
-    return (ask.awaited || room_.is_ample()) && promise_stream(session, ask.port);
+    // One that is asked for ahead would confirm a later connection on stale word.
+    return ask.awaited && promise_stream(session, ask.port);
   };
   session.tunnel->on_idle = [this, &session] { move(session, &idle_); };
   session.tunnel->on_ended = [this, &session] { remove(session.tunnel->ticket().id); };

@@ -8,11 +8,10 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
 
 import pytest
-from harness import SocksError, echo, eventually, read_exactly
+from harness import SocksError, echo, read_exactly
 from harness.home_line import HomeLine
 
-TIMEOUT, OFFLINE, BUSY = 0x03, 0x04, 0x06
-LEASE_S = 3
+TIMEOUT, OFFLINE, REFUSED, BUSY = 0x03, 0x04, 0x05, 0x06
 
 
 def echoes(stream):
@@ -41,25 +40,25 @@ def test_a_visitor_who_returns_to_a_lost_host_gets_an_error(lab, network, fault)
     assert b"This page comes from Lanternhouse" in page.result().stdout
 
 
-def test_a_lease_confirms_without_the_host_but_not_for_long(lab, network):
+def test_a_busy_session_confirms_nothing_without_its_host(lab, network):
     host, client = lab.host(network, {80: lab.backend(echo)}), lab.client(network)
     address = host.address
-
-    def confirmed_while_paused():
-        assert visit(client, address) == visit(client, address) == "served"
-        host.pause()
-        with ThreadPoolExecutor() as pool:
-            connecting = pool.submit(client.connect, address)
-            confirmed = wait([connecting], 0.5).done
-            host.resume()
-        with connecting.result() as stream:
-            assert echoes(stream)
-        return confirmed
-
-    eventually(confirmed_while_paused, "a lease that is used in time")
+    assert [visit(client, address) for _ in range(4)] == ["served"] * 4
     host.pause()
-    time.sleep(LEASE_S)
-    assert visit(client, address) in (OFFLINE, TIMEOUT)
+    with ThreadPoolExecutor() as pool:
+        connecting = pool.submit(client.connect, address)
+        confirmed = wait([connecting], 0.5).done
+        host.resume()
+    with connecting.result() as stream:
+        assert not confirmed and echoes(stream)
+
+
+def test_a_busy_session_is_refused_as_soon_as_the_port_has_closed(lab, network, client):
+    backend = lab.backend(echo)
+    address = lab.host(network, {80: backend}).address
+    assert [visit(client, address) for _ in range(4)] == ["served"] * 4
+    backend.stop()
+    assert visit(client, address) == REFUSED
 
 
 def test_quick_connect_does_not_ask_the_host(lab, network):
