@@ -111,6 +111,7 @@ void Engine::listen(ServiceConfig config, std::uint16_t port,
   config.ports[port].built_in = [this, name](const auto& /*alias*/, const auto& client) {
     return take_visitor(services_.at(name), client);
   };
+  config.ports[port].backlog_left = [listener] { return listener->backlog_left(); };
   const Identity& identity = host().add(config).identity();
   listener->address = identity.key();
   if (identity.secret()) listener->client_key = client_key_of(*identity.secret());
@@ -126,7 +127,11 @@ std::unique_ptr<Pipe> Engine::take_visitor(const Served& served,
                                            const std::optional<DhPublic>& client) {
   const auto stream = std::make_shared<Stream>(hub_, client);
   auto pipe = stream->open_pipe(loop_, 0, served.use);
-  return served.listener && served.listener->offer(stream) ? std::move(pipe) : nullptr;
+  if (served.listener && served.listener->offer(stream)) return pipe;
+  if (served.listener) return nullptr;
+  // It was promised before the listener closed, and has nothing to wait for.
+  stream->reset();
+  return pipe;
 }
 
 void Engine::stop_listening(const std::string& name) {

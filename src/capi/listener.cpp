@@ -23,6 +23,11 @@ void Listener::abandon() {
   for (const auto& stream : std::exchange(waiting_, {})) stream->reset();
 }
 
+std::size_t Listener::backlog_left() const {
+  const Lock lock(mutex_);
+  return is_closed(lock) ? 0 : kBacklog - waiting_.size();
+}
+
 bool Listener::offer(std::shared_ptr<Stream> stream) {
   const Lock lock(mutex_);
   if (is_closed(lock) || waiting_.size() >= kBacklog) return false;

@@ -22,7 +22,9 @@ class Listener final : public Object {
   // Resets those that wait.
   void abandon() override;
 
-  // For the loop. False if it has no room, or is closed.
+  // For the loop.
+  std::size_t backlog_left() const;
+  // False if it has no room, or is closed.
   [[nodiscard]] bool offer(std::shared_ptr<Stream> stream);
 
   // These are set before the application has its handle.

@@ -105,7 +105,9 @@ class Stream::OwnPipe final : public Pipe {
   void linger() {
     linger_.start(kLinger, [this] {
       const Lock lock(stream_->mutex_);
-      if (!stream_->out_.empty()) stream_->give_up(lock);
+      if (!stream_->out_.empty()) return stream_->give_up(lock);
+      // Nor may a peer keep it by never ending its own side, once it has confirmed the end.
+      stream_->confirmed_.is_pending(stream_->last_offset()) ? linger() : stream_->cut(lock);
     });
   }
 

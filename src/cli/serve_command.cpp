@@ -115,6 +115,7 @@ class Tenure {
         lender_(daemon,
                 {.terms = [&, this]() -> Json {
                    return {{"services", standing_of(host)},
+                           {"drain_ms", given.drain / 1ms},
                            {"added", control.bequest()},
                            {"metrics", metrics_name_},
                            {"take-over", given.takes_over}};
@@ -129,7 +130,7 @@ class Tenure {
       metrics_.emplace(daemon.loop(), *metrics_address, pages_);
     if (!loan_.lender) return;
     control.inherit(loan_.terms.at("added"));
-    replacement_.emplace(daemon.loop(), host, std::move(loan_.lender), loan_.terms.at("services"));
+    replacement_.emplace(daemon.loop(), host, std::move(loan_.lender), loan_.terms);
     replacement_->on_done = [&, this] {
       daemon.take_place();
       if (loan_.metrics) metrics_.emplace(daemon.loop(), std::move(loan_.metrics), pages_);

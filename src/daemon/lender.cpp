@@ -35,7 +35,9 @@ void Lender::lend(const Json& request, const Reply& reply) {
   daemon_.loop().on_disk_thread([] {}, loan_.guard([this, reply] {
     reply.enclose(daemon_.lock());
     reply.enclose(role_.metrics());
-    reply.send(role_.terms());
+    Json terms = role_.terms();
+    terms["pid"] = getpid();
+    reply.send(terms);
   }));
   daemon_.loop().hold_disk(true);
   reply.on_hangup(loan_.guard([this] { take_back(); }));

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <thread>
 
 #include "base/error.h"
@@ -21,6 +22,9 @@ constexpr Duration kLongestTurn = 120s;
 constexpr Duration kLookGap = 20ms;
 // For one more service to catch up.
 constexpr Duration kLongestStandstill = 30s;
+// For the requests that a leaving host's visitors had on their way.
+constexpr Duration kLastStreams = Sessions::kLeastIdle + 1s;
+constexpr Duration kExitGap = 250ms;
 
 // Why this host cannot yet stand in for the lender, for one service.
 std::optional<std::string> shortfall(const Json& before, const Json& now) {
@@ -59,13 +63,25 @@ Loan borrow_folder(const Path& state) {
 
 Json standing_of(Host& host) {
   Json services = std::move(host.health()["services"]);
-  for (Json& service : services) service["settled"] = host.require(service["name"]).settled();
+  for (Json& service : services) {
+    Service& running = host.require(service["name"]);
+    service["settled"] = running.settled();
+    service["passed"] = running.sessions().passed_checks();
+  }
   return services;
 }
 
-Replacement::Replacement(SystemLoop& loop, Host& host, FileDescriptor lender, const Json& services)
-    : loop_(loop), host_(host), lender_(loop.adopt(lender.release())) {
-  for (const Json& service : services) before_.emplace(service.at("address"), service);
+Replacement::Replacement(SystemLoop& loop, Host& host, FileDescriptor lender, const Json& terms)
+    : loop_(loop),
+      host_(host),
+      lender_(loop.adopt(lender.release())),
+      lenders_pid_(terms.value("pid", 0)),
+      lenders_drain_(terms.value("drain_ms", std::int64_t{0}) * 1ms) {
+  for (const Json& service : terms.at("services")) {
+    before_.emplace(service.at("address"), service);
+    if (Service* own = host.find(service.at("name")))
+      own->sessions().take_word(service.value("passed", std::vector<std::string>()), predecessor_);
+  }
   lender_->when_readable([this] { read(); });
   next_look_.start(0s, [this] { look(); });
 }
@@ -101,7 +117,15 @@ void Replacement::read() {
     return lender_->when_readable([this] { read(); });
   }
   next_look_.stop();
+  predecessor_->opens_streams_until = loop_.now() + kLastStreams;
+  await_exit(loop_.now() + lenders_drain_);
   on_done();
+}
+
+void Replacement::await_exit(Time latest) {
+  if (loop_.now() >= latest || (kill(lenders_pid_, 0) != 0 && errno == ESRCH))
+    return predecessor_.reset();
+  exit_watch_.start(kExitGap, [this, latest] { await_exit(latest); });
 }
 
 }  // namespace lh

@@ -24,14 +24,14 @@ struct Loan {
 // waits, and borrows from whichever is left. Throws Error.
 Loan borrow_folder(const Path& state);
 
-// Each service's health, and whether it is `settled`.
+// Each service's health, whether it is `settled`, and the checks that it has `passed`.
 Json standing_of(Host& host);
 
 // Waits until this host does all that the lender did, and then tells that to leave.
 class Replacement {
  public:
-  // `services` is the lender's `standing_of`.
-  Replacement(SystemLoop& loop, Host& host, FileDescriptor lender, const Json& services);
+  // `terms` are the loan's. Their `services` are the lender's `standing_of`.
+  Replacement(SystemLoop& loop, Host& host, FileDescriptor lender, const Json& terms);
 
   // This host is stopping, so the lender must stay.
   void call_off() { next_look_.stop(); }
@@ -43,6 +43,7 @@ class Replacement {
  private:
   void look();
   void read();
+  void await_exit(Time latest);
 
   SystemLoop& loop_;
   Host& host_;
@@ -52,6 +53,11 @@ class Replacement {
   std::size_t fewest_behind_ = SIZE_MAX;
   Time deadline_;
   Timer next_look_{loop_};
+  // Null once the lender has ended.
+  std::shared_ptr<Predecessor> predecessor_ = std::make_shared<Predecessor>();
+  int lenders_pid_;
+  Duration lenders_drain_;
+  Timer exit_watch_{loop_};
 };
 
 }  // namespace lh

@@ -61,6 +61,7 @@ void ExtraLoops::start_hosts() {
   Host::Options options = options_;
   options.pins = first_.origin().pins();
   options.id = first_.id();
+  options.loop_commons = first_.loop_commons();
   const Bytes roster = first_.origin().roster().update_from(0);
   each([&](Node& node) {
     options.id = derive(*options.id, "next loop", {});

@@ -45,6 +45,13 @@ inline ReadState unseen_reading(Delivery delivery) {
   return delivery == Delivery::kDone ? ReadState::kUnseen : ReadState::kLost;
 }
 
+// How far a reader is behind. For a Unix socket it includes the kernel's overhead.
+struct Unread {
+  std::size_t bytes = 0;
+  // If not, what has reached the reader's system is left out.
+  bool seen = false;
+};
+
 // A connected stream that never blocks. It holds no buffer, so an idle one costs next to nothing.
 class Socket {
  public:
@@ -82,6 +89,7 @@ class Socket {
   // this machine, and only after `follow_reader`, which must come before the end.
   virtual ReadState reading() { return unseen_reading(delivery()); }
   virtual void follow_reader() {}
+  virtual Unread left_unread() { return {}; }
 
   // Ends this direction cleanly.
   virtual void shut_down_writing() = 0;

@@ -146,6 +146,15 @@ class SystemSocket final : public Socket {
       follower_ = std::make_unique<LocalReaders::Follower>(readers_, *there, own_end_of(*this));
     }
   }
+  Unread left_unread() override {
+    // In this order, so that bytes on their way may count twice, and never not at all.
+    const auto here = static_cast<std::size_t>(owed());
+    if (info().tcpi_state == kNotTcp) return {here, true};
+    follow_reader();
+    using Sight = LocalReaders::Follower::Sight;
+    const Sight sight = follower_ ? follower_->look() : Sight();
+    return {here + sight.unread, sight.state == Sight::kListed};
+  }
 
   void shut_down_writing() override {
     sent_end_ |= shutdown(descriptor(), SHUT_WR) == 0;

@@ -48,8 +48,13 @@ bool means_no_room(std::error_code error) {
   return std::ranges::count(kErrors, error.value()) > 0;
 }
 
-Backend::Backend(Loop& loop, SocketAddress address, std::optional<HostName> name)
-    : loop_(loop), address_(std::move(address)), name_(std::move(name)), next_probe_(loop) {
+Backend::Backend(Loop& loop, SocketAddress address, std::optional<HostName> name,
+                 std::shared_ptr<LoopCommons> commons)
+    : loop_(loop),
+      address_(std::move(address)),
+      name_(std::move(name)),
+      commons_(std::move(commons)),
+      next_probe_(loop) {
   probe();
 }
 
@@ -59,6 +64,11 @@ Backend::Backend(Loop& loop, BuiltIn built_in)
 bool Backend::is_up() {
   if (!built_in_ && looks_.left(loop_.now()) > 0) look();
   return up_;
+}
+
+bool Backend::is_distant() const {
+  const auto* endpoint = std::get_if<Endpoint>(&address_);
+  return !built_in_ && unseen_ && endpoint != nullptr && !endpoint->is_loopback();
 }
 
 void Backend::look() {
@@ -159,7 +169,8 @@ void Backend::hold(bool held) {
 
 void Backend::give_turns(Duration pause) {
   if (held_) return;
-  for (auto next = queue_.begin(); next != queue_.end() && trying_ < window_; ++next) {
+  const std::size_t most = is_distant() ? 1 : window_;
+  for (auto next = queue_.begin(); next != queue_.end() && trying_ < most; ++next) {
     BackendDial& dial = **next;
     if (std::exchange(dial.trying_, true)) continue;
     ++trying_;
@@ -180,7 +191,7 @@ BackendDial::BackendDial(std::shared_ptr<Backend> backend, Workers& workers, Ope
       limit_(backend_->loop_) {
   limit_.start(awaiting ? kLongestAwaited : kLongestStall,
                [this, awaiting] { awaiting ? on_failed(true) : review(); });
-  if (!backend_->has_queue() && !backend_->held_) {
+  if (!backend_->has_queue() && !backend_->held_ && !backend_->is_distant()) {
     connect();
     return;
   }
@@ -204,22 +215,33 @@ void BackendDial::review() {
 void BackendDial::take_turn() { is_wanted() ? connect() : on_failed(true); }
 
 void BackendDial::connect() {
-  if (backend_->built_in_) {
-    return step_.start(
-        0s, [this] { hand_over(backend_->built_in_(alias_.value_or(ByteArray<16>{}), client_)); });
-  }
+  if (backend_->built_in_) return step_.start(0s, [this] { call_built_in(); });
   address_ = backend_->address_;
   const auto source = alias_ ? loopback_source(*alias_, address_) : std::nullopt;
+  if (backend_->is_distant()) {
+    // Every other dial waits for this one, and a worker would add two turns of the loop to it.
+    turn_.emplace(backend_->commons_->record_of(place_of(address_)), backend_->loop_,
+                  [this, source] { await(*dial(backend_->loop_, address_, source)); });
+    return;
+  }
   workers_.compute(
       [&loop = backend_->loop_, address = address_, source] { return dial(loop, address, source); },
-      lifetime_.guard([this](std::unique_ptr<Dialling> begun) {
-        socket_ = begun->finish([this](std::error_code error) { connected(error); });
-        // TCP drops what it has no room for in silence. The backend never sees such a
-        // dial.
-        dialled_ = backend_->loop_.now();
-        const Duration usual = kLeastPatience + 2 * backend_->round_trip_;
-        step_.start(doubled(usual, tries_++ / 2, kMostPatience), [this] { time_out(); });
-      }));
+      lifetime_.guard([this](std::unique_ptr<Dialling> begun) { await(*begun); }));
+}
+
+void BackendDial::call_built_in() {
+  auto pipe = backend_->built_in_(alias_.value_or(ByteArray<16>{}), client_);
+  if (!pipe) return wait();
+  backend_->last_taken_ = backend_->loop_.now();
+  hand_over(std::move(pipe));
+}
+
+void BackendDial::await(Dialling& begun) {
+  socket_ = begun.finish([this](std::error_code error) { connected(error); });
+  // TCP drops what it has no room for in silence. The backend never sees such a dial.
+  dialled_ = backend_->loop_.now();
+  const Duration usual = kLeastPatience + 2 * backend_->round_trip_;
+  step_.start(doubled(usual, tries_++ / 2, kMostPatience), [this] { time_out(); });
 }
 
 void BackendDial::connected(std::error_code error) {
@@ -238,7 +260,6 @@ void BackendDial::connected(std::error_code error) {
 }
 
 void BackendDial::hand_over(std::unique_ptr<Pipe> pipe) {
-  if (!pipe) return on_failed(true);
   pipe->hold(std::move(file_));
   on_connected(std::move(pipe));
 }
@@ -251,6 +272,7 @@ void BackendDial::time_out() {
 
 void BackendDial::wait() {
   socket_.reset();
+  turn_.reset();
   if (!place_) place_ = backend_->queue_.insert(backend_->queue_.end(), this);
   if (std::exchange(trying_, false)) --backend_->trying_;
   backend_->window_ = 1;

@@ -6,6 +6,7 @@
 #include "runtime/loop.h"
 #include "runtime/names.h"
 #include "service/built_in.h"
+#include "service/loop_commons.h"
 
 namespace lh {
 
@@ -24,11 +25,16 @@ bool means_no_room(std::error_code error);
 //
 // Dials that find its backlog full wait in a queue here. The kernel would send them all again at
 // the same moments, ever further apart, and few would get in each time.
+//
+// A backend on another machine is dialled for one visitor at a time. Its kernel answers each SYN
+// that finds one place free, and forgets those for which that place has gone a round trip later.
+// They look connected here, and are reset or never served.
 class Backend {
  public:
   // With a name, it is at whichever of that name's addresses answers, and is looked up again while
   // none does.
-  Backend(Loop& loop, SocketAddress address, std::optional<HostName> name = std::nullopt);
+  Backend(Loop& loop, SocketAddress address, std::optional<HostName> name = std::nullopt,
+          std::shared_ptr<LoopCommons> commons = std::make_shared<LoopCommons>());
   // A server in this process, which is always up.
   Backend(Loop& loop, BuiltIn built_in);
 
@@ -42,7 +48,7 @@ class Backend {
   // Also if it refused the last dial, and only another can show whether it is back.
   bool is_worth_dialling() { return is_up() || (unseen_ && refusing_); }
   // Whether a dial is sure to be taken at once, as far as is known.
-  bool is_ready() const { return up_ && !has_queue() && !held_; }
+  bool is_ready() const { return up_ && queue_.size() <= (is_distant() ? 1U : 0U) && !held_; }
   bool has_queue() const { return !queue_.empty(); }
   // Whether the queue is so slow that new visitors should be turned away.
   bool backed_up() const;
@@ -51,6 +57,7 @@ class Backend {
   friend class BackendDial;
   using Queue = std::list<BackendDial*>;
 
+  bool is_distant() const;
   void look();
   void probe();
   void try_address();
@@ -65,6 +72,7 @@ class Backend {
   Loop& loop_;
   SocketAddress address_;
   std::optional<HostName> name_;
+  std::shared_ptr<LoopCommons> commons_;
   BuiltIn built_in_;
   std::vector<Endpoint> named_;
   std::optional<NameLookup> lookup_;
@@ -101,6 +109,9 @@ class BackendDial {
   BackendDial& operator=(const BackendDial&) = delete;
   ~BackendDial();
 
+  // Keeps that until it is destroyed.
+  void hold(OpenFiles::Lease place) { kept_ = std::move(place); }
+
   // Exactly one of these comes. True if the backend had no room, and false if it is down.
   Callback<std::unique_ptr<Pipe>> on_connected;
   Callback<bool> on_failed;
@@ -112,6 +123,8 @@ class BackendDial {
   void take_turn();
   void connect();
   void connected(std::error_code error);
+  void call_built_in();
+  void await(Dialling& begun);
   void hand_over(std::unique_ptr<Pipe> pipe);
   void time_out();
   void wait();
@@ -125,8 +138,11 @@ class BackendDial {
   std::size_t moves_ = 0;
   Workers& workers_;
   OpenFiles::Lease file_;
+  OpenFiles::Lease kept_;
   Time began_;
   Time dialled_;
+  // While it dials a distant backend, or waits for other ports and loops to have done so.
+  std::optional<DialTurn> turn_;
   std::unique_ptr<Socket> socket_;
   std::optional<Backend::Queue::iterator> place_;
   // It is in the queue, and its turn has come.

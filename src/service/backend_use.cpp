@@ -7,6 +7,20 @@ namespace {
 
 // Time for a request that is on its way to arrive.
 constexpr Duration kLeastIdle = 1s;
+// Time for a backend to give a worker to a request that it had before the probe.
+constexpr Duration kDispatch = 500ms;
+// Any number of probes share a survey. Progress shows only against one that is recent.
+constexpr Duration kSurveyGap = 200ms;
+constexpr Duration kStaleSurvey = 1s;
+
+using State = HttpTurns::State;
+
+// Whether that is one whole ping or pong from a WebSocket's client. See RFC 6455, 5.2.
+bool is_ping(ByteSpan bytes) {
+  constexpr std::size_t kHeaderAndMask = 6;
+  return bytes.size() >= kHeaderAndMask && (bytes[0] == 0x89 || bytes[0] == 0x8a) &&
+         bytes.size() == kHeaderAndMask + (bytes[1] & 0x7fU);
+}
 
 }  // namespace
 
@@ -21,23 +35,32 @@ class BackendUse::Connection final : public Pipe {
   ~Connection() override { use_->connections_.erase(place_); }
 
   Transfer read(MutableBytes into) override {
-    if (!pipe_) return {};
+    if (!pipe_) return {is_cut() ? Transfer::kFailed : Transfer::kEnded};
     const Transfer got = pipe_->read(into);
     if (got.status == Transfer::kDone) {
-      last_answered_ = now();
-      if (drained_) use_->last_sent_ = last_answered_;
-      turns_.take_response(ByteSpan(into).first(got.size));
+      carried_ = now();
+      // What waited in a buffer says nothing of the program.
+      if (drained_) use_->record_->occupied = sent_ = carried_;
+      if (!is(State::kUpgraded)) {
+        turns_.take_response(ByteSpan(into).first(got.size));
+        if (is(State::kUpgraded)) asked_ = carried_;
+      }
     }
+    backend_ended_ = got.status == Transfer::kEnded || got.status == Transfer::kFailed;
     drained_ = got.size < into.size();
-    awaits_backend_ = got.status != Transfer::kDone;
     return got;
   }
 
   Transfer write(ByteSpan bytes) override {
-    if (!pipe_) return {};
+    if (!pipe_) {
+      reset();
+      return {};
+    }
     const Transfer sent = pipe_->write(bytes);
-    blocked_ = sent.size < bytes.size();
-    if (sent.size > 0) last_written_ = now();
+    written_ += static_cast<std::int64_t>(sent.size);
+    // A WebSocket has a worker from its start or never. Any byte of a request may take one.
+    if (sent.size > 0 && !is(State::kUpgraded)) asked_ = now();
+    if (sent.size > 0 && !is_ping(bytes)) carried_ = now();
     const std::size_t skipped = std::min(preamble_, sent.size);
     preamble_ -= skipped;
     turns_.take_request(bytes.first(sent.size).subspan(skipped));
@@ -45,22 +68,18 @@ class BackendUse::Connection final : public Pipe {
   }
 
   void when_readable(Task task) override {
-    awaits_backend_ = true;
     on_readable_ = std::move(task);
-    if (!pipe_) return tell_of_reset();
-    pipe_->when_readable([this] {
-      awaits_backend_ = false;
-      std::exchange(on_readable_, nullptr)();
-    });
+    if (!pipe_) return wake_all();
+    pipe_->when_readable([this] { std::exchange(on_readable_, nullptr)(); });
   }
   void when_writable(Task task) override {
     on_writable_ = std::move(task);
-    if (!pipe_) return tell_of_reset();
+    if (!pipe_) return wake_all();
     pipe_->when_writable([this] { std::exchange(on_writable_, nullptr)(); });
   }
   void when_reset(Task task) override {
     on_reset_ = std::move(task);
-    if (!pipe_) return tell_of_reset();
+    if (!pipe_) return wake_all();
     pipe_->when_reset([this] { std::exchange(on_reset_, nullptr)(); });
   }
 
@@ -74,43 +93,63 @@ class BackendUse::Connection final : public Pipe {
   void ask(std::uint64_t offset) override {
     if (pipe_) pipe_->ask(offset);
   }
-  Delivery delivery() const override { return pipe_ ? pipe_->delivery() : Delivery::kLost; }
-  ReadState reading() override { return pipe_ ? pipe_->reading() : ReadState::kLost; }
+  Delivery delivery() const override {
+    return pipe_ ? pipe_->delivery() : delivery_of(last_reading_);
+  }
+  ReadState reading() override { return pipe_ ? pipe_->reading() : last_reading_; }
 
-  bool was_read_since(Time then) {
-    if (!may_be_sending() || last_written_ <= then) return false;
-    ask(0);
-    return reading() <= ReadState::kUnseen;
+  enum class Finding : std::uint8_t { kNothing, kIdleHolder, kQuietHolder, kOccupied };
+
+  Finding survey(bool has_baseline) {
+    if (!pipe_) return Finding::kNothing;
+    // Nothing is read from the backend while the visitor has no room for it.
+    const bool held_up = !on_readable_ && !backend_ended_ && !is(State::kIdle);
+    if (held_up && std::max(asked_, sent_) > use_->cleared_) return Finding::kOccupied;
+    // Once all has been seen to be read, the kernel has no more to tell.
+    const Unread unread = taken_ < written_ ? pipe_->left_unread() : Unread{.seen = seen_};
+    const std::int64_t taken = written_ - static_cast<std::int64_t>(unread.bytes);
+    const bool moved = taken > taken_ && has_baseline;
+    taken_ = std::max(taken_, taken);
+    seen_ = unread.seen;
+    if (moved && seen_) return Finding::kOccupied;
+
+    const Time began = is(State::kIdle) ? std::max(asked_, sent_) : asked_;
+    if (began <= use_->cleared_ || is(State::kAnswering)) return Finding::kNothing;
+    // On another machine, an upload that is taken at all may be being read.
+    const bool may_await_visitor = unread.bytes == 0 ? !ended_ && !backend_ended_ : moved;
+    if (!may_await_visitor) return Finding::kNothing;
+    const bool quiet = is(State::kUpgraded) && now() - carried_ >= kQuietUpgrade;
+    if (quiet) return Finding::kQuietHolder;
+    if (is_between_requests()) return Finding::kIdleHolder;
+    return is(State::kIdle) ? Finding::kNothing : Finding::kOccupied;
   }
 
-  bool is_idle() const {
-    return is(HttpTurns::State::kIdle) && !ended_ && now() - last_answered_ >= kLeastIdle;
+  bool is_between_requests() const {
+    return is(State::kIdle) && !ended_ && now() - carried_ >= kLeastIdle;
   }
 
-  // The visitor does not take what the backend has sent, or does not send what it would take.
-  bool awaits_visitor(Time then) const {
-    if (pipe_ && !awaits_backend_) return true;
-    return may_be_sending() && !ended_ && !blocked_ && last_written_ <= then;
-  }
-
-  void reset() {
+  // Between requests it ends as a server would end it, since the last answer may be on its way yet.
+  void close() {
+    last_reading_ = is(State::kIdle) ? std::min(reading(), ReadState::kUnseen) : ReadState::kLost;
     pipe_.reset();
-    tell_of_reset();
+    wake_all();
   }
 
  private:
-  Time now() const { return use_->scheduler_.now(); }
-  bool is(HttpTurns::State state) const { return pipe_ && turns_.state() == state; }
-  bool may_be_sending() const {
-    return is(HttpTurns::State::kUploading) || is(HttpTurns::State::kOpaque);
+  void reset() {
+    last_reading_ = ReadState::kLost;
+    wake_all();
   }
+  bool is_cut() const { return last_reading_ == ReadState::kLost; }
+  Time now() const { return use_->scheduler_.now(); }
+  bool is(State state) const { return pipe_ && turns_.state() == state; }
 
-  // As a socket that its peer has reset: whatever waits for it is woken.
-  void tell_of_reset() {
+  // As a socket that its peer has closed: whatever waits for it is woken.
+  void wake_all() {
     tell_.start(0s, [this] {
       for (Task* task : {&on_reset_, &on_readable_, &on_writable_}) {
-        if (!*task) continue;
-        tell_of_reset();
+        if (!*task || (task == &on_reset_ && !is_cut())) continue;
+        wake_all();
         return std::exchange(*task, nullptr)();
       }
     });
@@ -118,39 +157,59 @@ class BackendUse::Connection final : public Pipe {
 
   std::shared_ptr<BackendUse> use_;
   std::list<Connection*>::iterator place_;
-  // Null once it has been reclaimed.
+  // Null once it has been closed. The next then stands for it.
   std::unique_ptr<Pipe> pipe_;
+  ReadState last_reading_ = ReadState::kLost;
   std::size_t preamble_;
   HttpTurns turns_;
-  Time last_written_;
-  Time last_answered_ = now();
+  // When the visitor last began something that may take a worker, and when the program last sent.
+  Time asked_ = now();
+  Time sent_ = Time::min();
+  // When it last carried anything that is worth keeping.
+  Time carried_ = now();
+  std::int64_t written_ = 0;
+  // The most of that which a survey has found taken, and whether by the program itself.
+  std::int64_t taken_ = 0;
+  bool seen_ = false;
   // The last read left nothing in the kernel.
   bool drained_ = true;
-  bool awaits_backend_ = true;
-  bool blocked_ = false;
   bool ended_ = false;
+  bool backend_ended_ = false;
   Task on_readable_;
   Task on_writable_;
   Task on_reset_;
   Timer tell_;
 };
 
-std::unique_ptr<Pipe> BackendUse::follow(std::unique_ptr<Pipe> pipe, std::size_t preamble) {
-  return std::make_unique<Connection>(shared_from_this(), std::move(pipe), preamble);
+std::unique_ptr<Pipe> BackendUse::follow(std::shared_ptr<BackendUse> use,
+                                         std::unique_ptr<Pipe> pipe, std::size_t preamble) {
+  return std::make_unique<Connection>(std::move(use), std::move(pipe), preamble);
 }
 
-bool BackendUse::has_read_since(Time then) const {
-  return std::ranges::any_of(connections_, [&](auto* it) { return it->was_read_since(then); });
-}
+void BackendUse::note_answer(Time sent) { cleared_ = std::max(cleared_, sent - kDispatch); }
 
-void BackendUse::reclaim(std::size_t most, Time then) {
+void BackendUse::survey() {
+  const Time now = scheduler_.now();
+  if (now < surveyed_ + kSurveyGap) return;
+  const bool has_baseline = now < std::exchange(surveyed_, now) + kStaleSurvey;
   for (Connection* connection : connections_) {
-    if (connection->is_idle()) {
-      connection->reset();
-    } else if (most > 0 && connection->awaits_visitor(then)) {
-      --most;
-      connection->reset();
-    }
+    const Connection::Finding found = connection->survey(has_baseline);
+    if (found == Connection::Finding::kOccupied) record_->occupied = now;
+    if (found == Connection::Finding::kQuietHolder) record_->kept_quiet = now;
+  }
+}
+
+void BackendUse::free_workers(bool quiet_too) {
+  using enum Connection::Finding;
+  for (Connection* connection : connections_) {
+    const Connection::Finding found = connection->survey(false);
+    if (found == kIdleHolder || (quiet_too && found == kQuietHolder)) connection->close();
+  }
+}
+
+void BackendUse::close_idle() {
+  for (Connection* connection : connections_) {
+    if (connection->is_between_requests()) connection->close();
   }
 }
 

@@ -2,35 +2,51 @@
 
 #include <list>
 
+#include "service/loop_commons.h"
 #include "session/pipe.h"
 
 namespace lh {
 
-// Visitors' connections to one HTTP backend. A backend that leaves a probe unanswered may have
-// hung, or visitors may hold all its workers. Only these connections can tell which.
-class BackendUse : public std::enable_shared_from_this<BackendUse> {
+// One loop's connections from visitors to one HTTP backend. A backend that leaves a probe
+// unanswered may have hung, or visitors may hold all its workers. Only these connections can tell
+// which.
+//
+// One on which the backend waits for its visitor *may hold the last worker*, until a probe has been
+// answered beside it. While any may, silence proves nothing. A transfer is never cut to find out.
+class BackendUse {
  public:
-  explicit BackendUse(Scheduler& scheduler) : scheduler_(scheduler) {}
+  // Without a byte from the backend, or any but a ping from the visitor, a WebSocket is then quiet.
+  static constexpr Duration kQuietUpgrade = 30s;
+
+  BackendUse(Scheduler& scheduler, std::shared_ptr<BackendRecord> record)
+      : scheduler_(scheduler), record_(std::move(record)) {}
 
   // The first `preamble` bytes that are written to it are not HTTP.
-  std::unique_ptr<Pipe> follow(std::unique_ptr<Pipe> pipe, std::size_t preamble);
+  static std::unique_ptr<Pipe> follow(std::shared_ptr<BackendUse> use, std::unique_ptr<Pipe> pipe,
+                                      std::size_t preamble);
 
-  // Whether it has sent anything new since then. What waited in a buffer does not count.
-  bool has_sent_since(Time then) const { return last_sent_ > then; }
-  // Whether it has read a part of an upload that came since then. This asks the kernel.
-  bool has_read_since(Time then) const;
+  // A probe that was sent then has been answered.
+  void note_answer(Time sent);
+  // Something that no connection here shows explains its silence.
+  void note_occupied() { record_->occupied = scheduler_.now(); }
+  // Brings the record up to date. This asks the kernel, so it is only for a probe that is late.
+  void survey();
+  const BackendRecord& record() const { return *record_; }
 
-  // Resets the connections that have been between requests for a second, and up to `most` others on
-  // which the backend waits for its visitor, oldest first. Those that have moved since `then` are
-  // spared.
-  void reclaim(std::size_t most, Time then);
+  // Of those that may hold the last worker, closes the ones that are between requests.
+  void free_workers(bool quiet_too);
+  // Closes all that are between requests.
+  void close_idle();
 
  private:
   class Connection;
 
   Scheduler& scheduler_;
+  const std::shared_ptr<BackendRecord> record_;
   std::list<Connection*> connections_;
-  Time last_sent_;
+  // Whatever a connection has waited for since before this, it leaves a worker free.
+  Time cleared_ = Time::min();
+  Time surveyed_ = Time::min();
 };
 
 }  // namespace lh

@@ -19,6 +19,8 @@ struct Port {
   std::optional<HostName> name;
   // So does this.
   BuiltIn built_in;
+  // For such a server whose streams take no file: how many more it would take now.
+  std::function<std::size_t()> backlog_left;
   // If set, the backend speaks HTTP, and is probed at this path.
   std::optional<std::string> health;
 };

@@ -9,7 +9,9 @@ constexpr Duration kTick = 250ms;
 constexpr int kProbeGap = 1s / kTick;
 // After a bad answer or none, and for a dial that a full backlog may have dropped.
 constexpr int kRetryGap = 500ms / kTick;
-// Visitors are moved out of the way after the first, and it has hung after the second.
+// Visitors' connections are surveyed after the first, new ones wait and idle ones go after the
+// second, and it has hung after the third.
+constexpr int kLate = 1s / kTick;
 constexpr int kOverdue = 3s / kTick;
 constexpr int kHung = 5s / kTick;
 constexpr int kLongestFailing = 2s / kTick;
@@ -30,8 +32,9 @@ std::string health_request(std::string_view path, std::string_view host) {
       path, host);
 }
 
-HealthProbe::HealthProbe(Loop& loop, const Backend& backend, BackendUse& use, std::string request)
-    : loop_(loop), backend_(backend), use_(use), request_(std::move(request)) {
+HealthProbe::HealthProbe(Loop& loop, const Backend& backend, std::function<BackendUse&()> use,
+                         std::string request)
+    : loop_(loop), backend_(backend), use_(std::move(use)), request_(std::move(request)) {
   since_dial_ = kProbeGap;
   tick_.start(0s, [this] { tick(); });
 }
@@ -57,8 +60,16 @@ void HealthProbe::tick() {
 void HealthProbe::judge_silence() {
   ++*unanswered_;
   ++silent_;
-  if (use_.has_sent_since(last_life_) || (silent_ >= kOverdue && use_.has_read_since(last_life_))) {
-    return note_life();
+  BackendUse& use = use_();
+  if (!predecessor_.expired()) {
+    use.note_occupied();
+    if (!judged_ && unanswered_ >= kOverdue) judge(std::nullopt);
+  }
+  if (unanswered_ >= kLate) use.survey();
+  const BackendRecord& record = use.record();
+  if (record.occupied.load() > explained_ ||
+      (record.kept_quiet.load() > explained_ && (failure_ || !could_yield()))) {
+    return restart_silence();
   }
   if (silent_ >= kHung) {
     judge("does not answer");
@@ -66,14 +77,12 @@ void HealthProbe::judge_silence() {
     silent_ = 0;
     return dial();
   }
-  if (silent_ < kOverdue || failure_) return;
-  // Few at first, since one free worker may be enough: 1, 16, 256 and so on.
-  use_.reclaim(std::size_t{1} << (4 * (silent_ - kOverdue)), last_life_);
+  if (silent_ >= kOverdue && !failure_) use.free_workers(could_yield());
 }
 
-void HealthProbe::note_life() {
+void HealthProbe::restart_silence() {
   silent_ = 0;
-  last_life_ = loop_.now();
+  explained_ = loop_.now();
 }
 
 void HealthProbe::dial() {
@@ -81,7 +90,7 @@ void HealthProbe::dial() {
   response_.reset();
   if (!unanswered_) {
     unanswered_ = 0;
-    note_life();
+    restart_silence();
   }
   socket_ = Socket::connect(loop_, backend_.address(), [this](std::error_code error) {
     connected(error);
@@ -92,8 +101,9 @@ void HealthProbe::dial() {
 void HealthProbe::connected(std::error_code error) {
   if (means_down(error)) return fail("cannot be connected to: " + error.message());
   // A full backlog is the backend's silence. Any other shortage is this machine's.
-  if (error && means_no_room(error) && error.value() != EAGAIN) note_life();
+  if (error && means_no_room(error) && error.value() != EAGAIN) restart_silence();
   if (error) return;
+  connected_at_ = loop_.now();
   sent_ = 0;
   response_.emplace(HttpMessage::Kind::kResponse);
   write();
@@ -130,8 +140,14 @@ void HealthProbe::read() {
 }
 
 void HealthProbe::take_answer(unsigned status) {
-  if (status >= 200) return is_good(status) ? pass() : fail(fmt::format("answers {}", status));
-  response_.emplace(HttpMessage::Kind::kResponse);
+  if (status < 200) {
+    response_.emplace(HttpMessage::Kind::kResponse);
+    return;
+  }
+  use_().note_answer(connected_at_);
+  const auto other = predecessor_.lock();
+  if (other && connected_at_ > other->opens_streams_until) predecessor_.reset();
+  is_good(status) ? pass() : fail(fmt::format("answers {}", status));
 }
 
 void HealthProbe::pass() {
@@ -148,7 +164,7 @@ void HealthProbe::fail(std::string how) {
   silent_ = 0;
   if (failure_ || !judged_ || failing_ >= kLongestFailing) return judge(std::move(how));
   // One bad answer disturbs nobody.
-  if (failing_) return use_.reclaim(0, loop_.now());
+  if (failing_) return use_().close_idle();
   failing_ = 0;
 }
 

@@ -3,15 +3,21 @@
 #include "http/http_message.h"
 #include "service/backend.h"
 #include "service/backend_use.h"
+#include "service/predecessor.h"
 
 namespace lh {
 
-// Asks a backend for one page each second, and judges it by the answers. Before it calls a backend
-// failed, it asks again with visitors out of the way, so that they cannot make it so.
+// Asks a backend for one page each second, and judges it by the answers. Silence counts only
+// while nothing that visitors do explains it, so that they cannot fail the backend. See BackendUse.
 class HealthProbe {
  public:
-  // `request` is all that is sent on each connection.
-  HealthProbe(Loop& loop, const Backend& backend, BackendUse& use, std::string request);
+  // `request` is all that is sent on each connection. `use` is that of the backend's address now.
+  HealthProbe(Loop& loop, const Backend& backend, std::function<BackendUse&()> use,
+              std::string request);
+
+  // That process has found it well. Its visitors cannot be seen from here, so silence does not
+  // count until it has ended, or a probe has been answered beside the last of them.
+  void take_word(std::weak_ptr<const Predecessor> other) { predecessor_ = std::move(other); }
 
   // How it fails, as in "answers 503".
   const std::optional<std::string>& failure() const { return failure_; }
@@ -19,7 +25,9 @@ class HealthProbe {
   // Whether new visitors' connections should wait.
   bool wants_room() const;
 
-  // One of those has changed.
+  // Whether another host could take over. If not, even a quiet WebSocket is kept.
+  std::function<bool()> could_yield = [] { return false; };
+  // `failure`, `has_judged` or `wants_room` has changed.
   Callback<> on_change;
 
  private:
@@ -33,14 +41,15 @@ class HealthProbe {
   void fail(std::string how);
   void judge(std::optional<std::string> failure);
   void judge_silence();
-  void note_life();
+  void restart_silence();
   void report();
 
   Loop& loop_;
   const Backend& backend_;
-  BackendUse& use_;
+  const std::function<BackendUse&()> use_;
   const std::string request_;
   std::unique_ptr<Socket> socket_;
+  Time connected_at_;
   std::size_t sent_ = 0;
   // While a probe that has connected awaits its answer.
   std::optional<HttpMessage> response_;
@@ -49,11 +58,12 @@ class HealthProbe {
   int since_dial_ = 0;
   // Since the first probe that is still unanswered.
   std::optional<int> unanswered_;
-  // Of those, since the backend last did anything for a visitor.
+  // Of those, since anything last explained that.
   int silent_ = 0;
   // Since the first of a run of bad answers.
   std::optional<int> failing_;
-  Time last_life_;
+  Time explained_;
+  std::weak_ptr<const Predecessor> predecessor_;
 
   int passes_ = 0;
   bool judged_ = false;

@@ -73,11 +73,12 @@ Host::Host(Loop& loop, const Options& options)
                      .pins = options.pins}),
       rings_{rings_behind(origin_, Colour::kAmber), rings_behind(origin_, Colour::kBlue)},
       upkeep_{{{origin_, rings_.front(), Colour::kAmber}, {origin_, rings_.back(), Colour::kBlue}}},
-      commons_{origin_, upkeep_, SessionCommons(loop), options.points_at_seats,
-               id_for(options, origin_.random())},
+      commons_{origin_, upkeep_, SessionCommons(loop, options.loop_commons),
+               options.points_at_seats, id_for(options, origin_.random())},
       drain_(loop),
       reminder_(loop),
       pulse_(loop) {
+  loop_commons()->add_loop(id());
   origin_.on_guard_timed = [this](Colour colour, Duration elapsed) {
     upkeep_.at(static_cast<std::size_t>(colour)).admission.reached_guard(elapsed);
   };

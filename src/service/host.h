@@ -29,6 +29,8 @@ class Host {
     // For one with no state folder: another host's pins, and what stands for the folder.
     std::optional<Pins> pins;
     std::optional<Secret> id;
+    // For a further loop: the first one's.
+    std::shared_ptr<LoopCommons> loop_commons;
   };
 
   // Throws as `configure` does.
@@ -64,6 +66,7 @@ class Host {
   const ServiceConfig& config_of(const std::string& name) { return entry(name).config; }
   std::vector<std::string> names() const;
   const Secret& id() const { return commons_.host_id; }
+  std::shared_ptr<LoopCommons> loop_commons() const { return commons_.sessions.servers.commons; }
 
   // See Service::settled.
   bool settled() const;

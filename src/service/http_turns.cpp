@@ -24,7 +24,7 @@ bool HttpTurns::Direction::take(ByteSpan& bytes) {
 }
 
 void HttpTurns::take_request(ByteSpan bytes) {
-  while (!opaque_ && !bytes.empty()) {
+  while (!lasting_ && !bytes.empty()) {
     HttpMessage& message =
         request_.message ? *request_.message : request_.message.emplace(Kind::kRequest);
     const bool in_head = message.stage() == Stage::kHead;
@@ -37,27 +37,27 @@ void HttpTurns::take_request(ByteSpan bytes) {
 }
 
 void HttpTurns::take_response(ByteSpan bytes) {
-  while (!opaque_ && !bytes.empty()) {
+  while (!lasting_ && !bytes.empty()) {
     if (owed_.empty()) return give_up();
     HttpMessage& message =
         response_.message ? *response_.message : response_.message.emplace(owed_.front());
     if (!response_.take(bytes)) return give_up();
     if (message.stage() != Stage::kComplete) continue;
-    if (message.status() == 101) return give_up();
+    if (message.status() == 101) return give_up(State::kUpgraded);
     if (message.status() >= 200) owed_.erase(owed_.begin());
     response_ = {};
   }
 }
 
 HttpTurns::State HttpTurns::state() const {
-  if (opaque_) return State::kOpaque;
-  if (request_.message && request_.message->stage() == Stage::kBody) return State::kUploading;
+  if (lasting_) return *lasting_;
+  if (request_.message) return State::kUploading;
   return owed_.empty() ? State::kIdle : State::kAnswering;
 }
 
-void HttpTurns::give_up() {
+void HttpTurns::give_up(State lasting) {
   *this = {};
-  opaque_ = true;
+  lasting_ = lasting;
 }
 
 }  // namespace lh

@@ -11,12 +11,14 @@ namespace lh {
 class HttpTurns {
  public:
   enum class State : std::uint8_t {
-    // Every request has been answered, and no other has a whole head. Closing it loses nothing.
+    // Every request has been answered, and no other has begun.
     kIdle,
+    // A part of a request has come.
     kUploading,
     // A whole request awaits its answer, or the rest of that.
     kAnswering,
-    // It has been upgraded, or cannot be followed.
+    kUpgraded,
+    // It cannot be followed.
     kOpaque,
   };
 
@@ -31,13 +33,14 @@ class HttpTurns {
     std::optional<HttpMessage> message;
     std::size_t head_weight = 0;
   };
-  void give_up();
+  void give_up(State lasting = State::kOpaque);
 
   Direction request_;
   Direction response_;
   // For each request whose head has come, and whose answer has not ended.
   std::vector<HttpMessage::Kind> owed_;
-  bool opaque_ = false;
+  // Once it is followed no further.
+  std::optional<State> lasting_;
 };
 
 }  // namespace lh

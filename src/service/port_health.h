@@ -4,6 +4,7 @@
 
 #include "service/backend.h"
 #include "service/config.h"
+#include "service/predecessor.h"
 
 namespace lh {
 
@@ -13,11 +14,18 @@ class HealthProbe;
 // has one. A failure must last a second or two to count, so that a quick restart moves no service.
 class PortHealth {
   class Server;
+  class Visitors;
 
  public:
-  // A host's backends, by where they are. The ports that lead to one share all the watching but
-  // their probes, so a host with thousands of services asks the kernel once a second.
-  using Servers = std::map<std::string, std::weak_ptr<Server>>;
+  // One loop's backends. The ports that lead to one share all the watching but their probes, so a
+  // host with thousands of services asks the kernel once a second.
+  struct Servers {
+    std::shared_ptr<LoopCommons> commons;
+    // By how they are named.
+    std::map<std::string, std::weak_ptr<Server>> watched;
+    // By where that leads.
+    std::map<std::string, std::weak_ptr<Visitors>> visited;
+  };
 
   // With a `request`, the backend is probed with it.
   PortHealth(Loop& loop, Servers& servers, const Port& port, std::shared_ptr<Backend> backend,
@@ -35,13 +43,31 @@ class PortHealth {
   // Every visitor's connection must pass through here. See BackendUse.
   std::unique_ptr<Pipe> follow(std::unique_ptr<Pipe> pipe, std::size_t preamble);
 
+  // Names its backend and probe, if those are well.
+  std::optional<std::string> passed_check() const;
+  // See HealthProbe::take_word. It does so if its own check is among those.
+  void take_word(const std::vector<std::string>& passed,
+                 const std::shared_ptr<const Predecessor>& other);
+
+  // See HealthProbe.
+  std::function<bool()> could_yield;
   // `ailment` or `is_known` may have changed. The handler must not destroy any port's health.
   Callback<> on_change;
 
  private:
-  std::shared_ptr<Server> server_;
+  void follow_address();
+  void leave_visitors();
+
+  Loop& loop_;
+  Servers& servers_;
   std::shared_ptr<Backend> backend_;
+  std::string check_;
+  std::shared_ptr<Server> server_;
   std::list<PortHealth*>::iterator place_;
+  // Those of `address_`.
+  std::shared_ptr<Visitors> visitors_;
+  std::list<PortHealth*>::iterator place_among_visited_;
+  SocketAddress address_;
   std::unique_ptr<HealthProbe> probe_;
   bool wants_room_ = false;
 };

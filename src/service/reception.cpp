@@ -171,7 +171,7 @@ std::optional<wire::Greeting> Reception::promise(Visit& visit) {
   }
   const auto entry = hello.claim ? claims_.enter(*hello.claim, fresh) : Claims::Entry{fresh};
   if (!entry || !(entry->is_new || sessions_.knows(entry->greeting.ticket.id))) return std::nullopt;
-  if (entry->is_new) sessions_.expect({fresh, visit.handshake->client_key()});
+  if (entry->is_new) sessions_.expect({fresh, visit.handshake->client_key(), hello.port});
   visit.takes_early = entry->takes_early;
   return entry->greeting;
 }

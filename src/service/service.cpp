@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "directory/instances.h"
+#include "service/other_hosts.h"
 #include "wire/codec.h"
 
 namespace lh {
@@ -35,7 +36,7 @@ std::size_t most_points(const Readers& readers) {
 }
 
 InstanceId new_instance(const HostCommons& commons, const ServiceKey& service) {
-  return {load<std::uint32_t>(derive(commons.host_id, "instance host", {service.bytes}).bytes),
+  return {instance_host(commons.host_id, service),
           static_cast<std::uint32_t>(commons.origin.random()())};
 }
 
@@ -77,6 +78,7 @@ Service::Service(HostCommons& commons, const Identity& identity, const ServiceCo
   };
   points_.on_change = [this] { follow_points(); };
   sessions_.on_health = [this] { follow_health(); };
+  sessions_.could_yield = [this] { return is_well_elsewhere(key(), membership_, commons_); };
   sessions_.guard = std::bind_front(&StreamGate::guard, &gate_);
   gate_.on_stuck = [this] { sessions_.abort(); };
   reception_.duty = [this] { return duty(); };

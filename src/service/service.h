@@ -64,6 +64,7 @@ class Service {
   // Tells its points that it is ending.
   void withdraw() { points_.withdraw(); }
   void roster_changed() { points_.review_soon(); }
+  Sessions& sessions() { return sessions_; }
   const Membership& membership() const { return membership_; }
   const InstanceId& instance() const { return membership_.self().id; }
   bool serving() const { return membership_.role() == Membership::Role::kServing && !shut_; }

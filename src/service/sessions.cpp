@@ -42,9 +42,11 @@ void Sessions::set_ports(const Ports& ports, std::string_view address) {
       offer.backend = std::make_shared<Backend>(loop_, port.built_in);
     } else if (!offer.backend || offer.port.backend != port.backend ||
                offer.port.name != port.name) {
-      offer.backend = std::make_shared<Backend>(loop_, port.backend, port.name);
+      offer.backend =
+          std::make_shared<Backend>(loop_, port.backend, port.name, commons_.servers.commons);
     }
     offer.port = port;
+    if (port.backlog_left && !offer.room) offer.room.emplace(port.backlog_left);
     std::optional<std::string> probe;
     if (port.health) probe = preamble(port, number, {}, {}) + health_request(*port.health, address);
     if (std::exchange(offer.probe, probe) == probe && offer.backend.get() == before) continue;
@@ -52,6 +54,7 @@ void Sessions::set_ports(const Ports& ports, std::string_view address) {
     if (port.built_in) continue;
     offer.health =
         std::make_shared<PortHealth>(loop_, commons_.servers, port, offer.backend, probe);
+    offer.health->could_yield = [this] { return could_yield(); };
     offer.health->on_change = [this] { review_health(); };
   }
   health_review_.start(0s, [this] { review_health(); });
@@ -61,6 +64,22 @@ bool Sessions::is_health_known() const {
   return std::ranges::all_of(offers_, [](const auto& offer) {
     return !offer.second.health || offer.second.health->is_known();
   });
+}
+
+std::vector<std::string> Sessions::passed_checks() const {
+  std::vector<std::string> passed;
+  for (const auto& [port, offer] : offers_) {
+    if (auto check = offer.health ? offer.health->passed_check() : std::nullopt)
+      passed.push_back(std::move(*check));
+  }
+  return passed;
+}
+
+void Sessions::take_word(const std::vector<std::string>& passed,
+                         const std::shared_ptr<const Predecessor>& other) {
+  for (const auto& [port, offer] : offers_) {
+    if (offer.health) offer.health->take_word(passed, other);
+  }
 }
 
 // One that is unwell stays so until its new backends have been looked at.
@@ -112,8 +131,10 @@ bool Sessions::backed_up(std::uint16_t port) const {
 bool Sessions::has_room(std::uint16_t port) const {
   // With no port that keeps up, the points may as well turn visitors away themselves.
   const auto stalled = [](const auto& offer) { return offer.second.backend->backed_up(); };
-  if (offers_.contains(port) && (!room_.any_left() || std::ranges::all_of(offers_, stalled))) {
-    return false;
+  if (const auto offer = offers_.find(port); offer != offers_.end()) {
+    const std::optional<ListenerRoom>& own = offer->second.room;
+    if (own ? own->left() == 0 : !room_.any_left()) return false;
+    if (std::ranges::all_of(offers_, stalled)) return false;
   }
   const bool can_swap = !idle_.empty() && loop_.now() - idle_.front().first >= kLeastIdle;
   return commons_.count < kFullHost || sessions_.size() < kFewSessions || can_swap;
@@ -122,13 +143,27 @@ bool Sessions::has_room(std::uint16_t port) const {
 bool Sessions::can_promise(std::uint16_t port) const {
   // A promised stream may send a whole window before it can be asked to hold back.
   if (budget_.is_short()) return false;
-  return offers_.at(port).backend->is_ready() && room_.can_reserve();
+  const Offer& offer = offers_.at(port);
+  return offer.backend->is_ready() &&
+         (offer.room ? offer.room->can_reserve() : room_.can_reserve());
+}
+
+void Sessions::reserve(const wire::SessionId& reservation, std::uint16_t port) {
+  std::optional<ListenerRoom>& own = offers_.at(port).room;
+  commons_.room.reserve(reservation, own ? own->keep_place() : nullptr);
+}
+
+// A stream whose promise has run out waits for a listener's room, as it would for a socket's.
+OpenFiles::Lease Sessions::take_room(Offer& offer, bool awaited, bool is_first) {
+  if (!offer.room) return room_.take(!awaited || is_first);
+  const bool fits = offer.room->left() > 0 || (!awaited && offer.room->has_stream_left());
+  return fits ? offer.room->count_stream() : nullptr;
 }
 
 void Sessions::expect(const Promise& promise) {
   const wire::SessionId& id = promise.greeting.ticket.id;
   promises_.put(id, promise, kPromiseLife);
-  if (promise.greeting.verdict == wire::Greeted::kPortOpen) commons_.room.reserve(id);
+  if (promise.greeting.verdict == wire::Greeted::kPortOpen) reserve(id, promise.port);
 }
 
 void Sessions::withdraw(const wire::SessionId& id) {
@@ -137,7 +172,7 @@ void Sessions::withdraw(const wire::SessionId& id) {
 }
 
 HostTunnel* Sessions::begin(const Promise& promise) {
-  const auto& [greeting, client] = promise;
+  const auto& [greeting, client, port] = promise;
   if (!allows(client)) return nullptr;
   make_room();
 
@@ -170,8 +205,8 @@ HostTunnel* Sessions::find(const wire::SessionId& id) {
 bool Sessions::promise_stream(Entry& session, std::uint16_t port) {
   if (!port_open(port) || !can_promise(port)) return false;
   const bool has_any = has_promise(session) || session.tunnel->streams() > 0;
-  if (has_any && !room_.any_to_spare()) return false;
-  commons_.room.reserve(reservation(session.tunnel->ticket().id, session.next_promise++));
+  if (has_any && !offers_.at(port).room && !room_.any_to_spare()) return false;
+  reserve(reservation(session.tunnel->ticket().id, session.next_promise++), port);
   // So that it is not dismissed before the stream comes.
   if (session.list == &idle_) move(session, &idle_);
   return true;
@@ -199,7 +234,7 @@ void Sessions::open(Entry& session, wire::StreamId stream, std::uint16_t port) {
   if (offer == offers_.end()) return session.tunnel->refuse(stream);
   move(session, nullptr);
   if (!awaited) release_promise(session);
-  OpenFiles::Lease file = room_.take(!awaited || session.tunnel->streams() <= 1);
+  OpenFiles::Lease file = take_room(offer->second, awaited, session.tunnel->streams() <= 1);
   if (!file) return session.tunnel->refuse(stream, true);
 
   const Port& settings = offer->second.port;
@@ -208,6 +243,7 @@ void Sessions::open(Entry& session, wire::StreamId stream, std::uint16_t port) {
   const auto alias = settings.proxy_header ? std::nullopt : std::optional(session.alias);
   BackendDial& dial = session.dials.add(std::make_unique<BackendDial>(
       offer->second.backend, workers_, std::move(file), awaited, alias, session.client));
+  if (offer->second.room) dial.hold(offer->second.room->keep_place());
   dial.is_wanted = [&session, stream] { return session.tunnel->is_wanted(stream); };
   dial.on_connected = [this, &session, &dial, stream, header = std::move(header),
                        watch = std::weak_ptr(offer->second.health)](std::unique_ptr<Pipe> pipe) {

@@ -6,6 +6,7 @@
 #include "base/owned.h"
 #include "service/backend.h"
 #include "service/config.h"
+#include "service/loop_commons.h"
 #include "service/port_health.h"
 #include "service/stream_room.h"
 #include "session/tunnel.h"
@@ -14,7 +15,8 @@ namespace lh {
 
 // What the sessions of all a host's services count against.
 struct SessionCommons {
-  explicit SessionCommons(Loop& loop) : room(loop) {}
+  explicit SessionCommons(Loop& loop, std::shared_ptr<LoopCommons> shared = nullptr)
+      : room(loop), servers{shared ? std::move(shared) : std::make_shared<LoopCommons>()} {}
   SessionBudget budget;
   StreamRoom room;
   PortHealth::Servers servers;
@@ -25,6 +27,7 @@ struct SessionCommons {
 struct Promise {
   wire::Greeting greeting;
   std::optional<DhPublic> client;
+  std::uint16_t port = 0;
 };
 
 // One service's sessions, and the backends that their streams are joined to. A backend is dialled
@@ -64,6 +67,10 @@ class Sessions {
   std::optional<std::string> ailment() const { return ailment_; }
   // False until each backend has been looked at.
   bool is_health_known() const;
+  // For a process that replaces this one, and from one that this replaces. See PortHealth.
+  std::vector<std::string> passed_checks() const;
+  void take_word(const std::vector<std::string>& passed,
+                 const std::shared_ptr<const Predecessor>& other);
   // Whether the host has room for a new session for that port.
   bool has_room(std::uint16_t port) const;
   // Whether that port's backend is so far behind that new visitors should be turned away.
@@ -94,6 +101,8 @@ class Sessions {
 
   // Each connection of a private service to its backend goes through this.
   std::function<std::unique_ptr<Pipe>(std::unique_ptr<Pipe>)> guard = std::identity();
+  // Whether another host is well, and so could take over.
+  std::function<bool()> could_yield = [] { return false; };
   // The last session has ended. The handler must not destroy this.
   Callback<> on_empty;
   // `ailment` or `is_health_known` has changed. The handler must not change the ports.
@@ -110,6 +119,8 @@ class Sessions {
     // Null for a server in this process.
     std::shared_ptr<PortHealth> health;
     std::optional<std::string> probe;
+    // If set, it stands in for `room_`.
+    std::optional<ListenerRoom> room;
   };
   using IdleList = std::list<std::pair<Time, wire::SessionId>>;
   struct Entry {
@@ -130,6 +141,8 @@ class Sessions {
 
   void review_health();
   HostTunnel* begin(const Promise& promise);
+  void reserve(const wire::SessionId& reservation, std::uint16_t port);
+  OpenFiles::Lease take_room(Offer& offer, bool awaited, bool is_first);
   bool promise_stream(Entry& session, std::uint16_t port);
   bool has_promise(Entry& session);
   // The oldest goes, so that those which are left last as long as the client expects.

@@ -42,8 +42,14 @@ OpenFiles::Lease StreamRoom::Part::take(bool due) {
       std::array{room_.files_.take(), streams_});
 }
 
-void StreamRoom::reserve(const wire::SessionId& session) {
-  reserved_.put(session, files_.take(), kReservedFor);
+void StreamRoom::reserve(const wire::SessionId& session, OpenFiles::Lease place) {
+  reserved_.put(session, place ? std::move(place) : files_.take(), kReservedFor);
+}
+
+std::size_t ListenerRoom::left() const {
+  const std::size_t all =
+      std::min(backlog_left_(), kMostStreams - std::min(kMostStreams, count(streams_)));
+  return all - std::min(all, count(coming_));
 }
 
 }  // namespace lh

@@ -40,7 +40,8 @@ class StreamRoom {
     OpenFiles::Lease streams_ = std::make_shared<char>();
   };
 
-  void reserve(const wire::SessionId& session);
+  // It keeps a file, or else that `place` in a ListenerRoom.
+  void reserve(const wire::SessionId& session, OpenFiles::Lease place = nullptr);
   bool is_reserved(const wire::SessionId& session) const {
     return reserved_.find(session) != nullptr;
   }
@@ -52,6 +53,33 @@ class StreamRoom {
   Expiring<wire::SessionId, OpenFiles::Lease> reserved_;
   std::size_t parts_ = 0;
   Allowance<> warnings_{1min, 1};
+};
+
+// The room of a server in this process whose streams take no file: its backlog.
+class ListenerRoom {
+ public:
+  // Visitors may keep streams that the application has long closed, so these too have a limit.
+  static constexpr std::size_t kMostStreams = 65536;
+
+  explicit ListenerRoom(std::function<std::size_t()> backlog_left)
+      : backlog_left_(std::move(backlog_left)) {}
+
+  // Beyond the places that are kept.
+  std::size_t left() const;
+  bool has_stream_left() const { return count(streams_) < kMostStreams; }
+  // As StreamRoom::Part::can_reserve.
+  bool can_reserve() const { return count(coming_) + 1 < left(); }
+  // For a stream that has been promised, or is on its way to the backlog.
+  OpenFiles::Lease keep_place() { return coming_; }
+  // For as long as the stream lasts.
+  OpenFiles::Lease count_stream() { return streams_; }
+
+ private:
+  static std::size_t count(const OpenFiles::Lease& token) { return token.use_count() - 1; }
+
+  std::function<std::size_t()> backlog_left_;
+  OpenFiles::Lease coming_ = std::make_shared<char>();
+  OpenFiles::Lease streams_ = std::make_shared<char>();
 };
 
 }  // namespace lh

@@ -23,6 +23,7 @@ class SocketPipe final : public Pipe {
   Delivery delivery() const override { return socket_->delivery(); }
   ReadState reading() override { return socket_->reading(); }
   void ask(std::uint64_t /*offset*/) override { socket_->follow_reader(); }
+  Unread left_unread() override { return socket_->left_unread(); }
 
   void when_reset(Task task) override {
     socket_->when_broken([this, task = std::move(task)] {

@@ -65,6 +65,8 @@ class Pipe : public StreamSide {
   // For when its stream is cut: whether it has every receipt that it wants, and awaits no more
   // bytes.
   virtual bool misses_nothing() { return false; }
+  // As on a Socket.
+  virtual Unread left_unread() { return {}; }
 
   // Keeps that, in place of any other, until the pipe is destroyed.
   void hold(OpenFiles::Lease file) { file_ = std::move(file); }

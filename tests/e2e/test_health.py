@@ -6,11 +6,11 @@ import socket
 import sys
 import threading
 import time
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, contextmanager, suppress
 
 import pytest
 from harness import SocksError, eventually, read_all, read_exactly, run
-from harness.replicas import Replicas, service_of, visit
+from harness.replicas import Replicas, service_of, serving, visit
 from harness.servers import running
 
 # One connection at a time, with a short backlog.
@@ -116,10 +116,11 @@ def test_a_backend_that_speaks_no_http_fails(lab, network):
     eventually(lambda: "does not answer in HTTP/1" in service_of(host).get("unwell", ""))
 
 
+# Longer than a hang takes to be found.
+PAUSE_S = 8
+IDLE = {"nothing": b"", "an idle connection": b"GET / HTTP/1.1\r\n\r\n"}
 HOLDS = {
-    "nothing": b"",
     "half a head": b"GET / HTTP/1.1\r\nHost:",
-    "an idle connection": b"GET / HTTP/1.1\r\n\r\n",
     "half a body": b"PUT / HTTP/1.1\r\nContent-Length: 9\r\n\r\n1",
     "an unread answer": b"GET /large HTTP/1.1\r\n\r\n",
     "that and half a body": b"GET /large HTTP/1.0\r\nContent-Length: 9\r\n\r\n",
@@ -127,33 +128,92 @@ HOLDS = {
 }
 
 
-@pytest.fixture
-def one_worker(lab, network):
+def host_one_worker(lab, network, *flags):
     """A host that is well, its server, and a count of the probes that this has answered."""
     port, log = lab.port(), lab.folder("server") / "log"
     output = lab.enter_context(log.open("w"))
     command = [sys.executable, "-c", ONE_WORKER, port]
     server = lab.enter_context(running(*command, stdout=output, stderr=output))
     lab.callback(server.send_signal, signal.SIGCONT)
-    host = lab.host(network, {80: f"127.0.0.1:{port}"}, "--health=80=/health")
+    ports = {80: f"127.0.0.1:{port}", 81: f"localhost:{port}"}
+    host = lab.host(network, ports, "--health=80=/health", *flags)
     eventually(lambda: host.status().get("healthy") and "checking" not in service_of(host))
     return host, server, lambda: log.read_text().count("/health")
 
 
-@pytest.mark.parametrize("hold", HOLDS)
+@pytest.fixture
+def one_worker(lab, network):
+    return host_one_worker(lab, network)
+
+
+def stays_well(host):
+    time.sleep(PAUSE_S)
+    assert "unwell" not in service_of(host)
+
+
+@pytest.mark.parametrize("hold", IDLE)
 def test_a_visitor_who_holds_the_only_worker_cannot_make_the_host_unwell(one_worker, client, hold):
     host, _, probes = one_worker
     with ExitStack() as held:
         for _ in range(2):
             for _ in range(3):
                 with suppress(SocksError, OSError):
-                    stream = held.enter_context(client.connect(host.address))
-                    stream.sendall(HOLDS[hold])
-                    if hold.startswith("that"):
-                        stream.shutdown(socket.SHUT_WR)
+                    held.enter_context(client.connect(host.address)).sendall(IDLE[hold])
             before = probes()
             eventually(lambda: "unwell" in service_of(host) or probes() > before + 1)
             assert "unwell" not in service_of(host)
+
+
+@pytest.mark.parametrize("hold", HOLDS)
+def test_a_transfer_that_pauses_is_neither_cut_nor_a_failure(one_worker, client, hold):
+    host, _, _ = one_worker
+    with client.connect(host.address) as stream:
+        stream.sendall(HOLDS[hold])
+        if hold.startswith("that"):
+            stream.shutdown(socket.SHUT_WR)
+        stays_well(host)
+        if hold.startswith("half"):
+            stream.sendall(b"rest\r\n\r\n")
+        assert read_exactly(stream, 15) == b"HTTP/1.1 200 OK"
+        if b"/large" in HOLDS[hold]:
+            # More than the buffers on its way hold.
+            read_exactly(stream, 16 << 20)
+
+
+@contextmanager
+def paused_upload(client, address, port=80):
+    with client.connect(address, port) as stream:
+        stream.sendall(b"PUT / HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 1\r\n\r\n")
+        assert read_exactly(stream, 25) == b"HTTP/1.1 100 Continue\r\n\r\n"
+        yield
+        stream.sendall(b".")
+        assert read_exactly(stream, 15) == b"HTTP/1.1 200 OK"
+
+
+def test_a_probe_knows_of_visitors_to_another_spelling_of_its_backend(one_worker, client):
+    host, _, _ = one_worker
+    with paused_upload(client, host.address, 81):
+        stays_well(host)
+
+
+def test_a_probe_knows_of_the_visitors_of_other_loops(lab, network, client):
+    host, _, _ = host_one_worker(lab, network, "--shared", "--loops=3")
+    eventually(lambda: serving(host) == 3)
+    with paused_upload(client, host.address):
+        stays_well(host)
+        assert "fails its health check" not in host.log.read_text()
+
+
+def test_an_upload_to_the_only_worker_stops_no_replacement(lab, network, client):
+    old, server, _ = host_one_worker(lab, network, "--drain=10m")
+    with paused_upload(client, old.address):
+        ports = {80: f"127.0.0.1:{server.args[-1]}"}
+        new = lab.host(network, ports, "--health=80=/health", "--replace", state=old.state)
+        eventually(lambda: "has taken this host's place" in old.log.read_text())
+        stays_well(new)
+    assert old.wait() == 0
+    os.kill(server.pid, signal.SIGSTOP)
+    eventually(lambda: "does not answer" in service_of(new).get("unwell", ""))
 
 
 @pytest.mark.parametrize("filler", [1, 17000], ids=["plain", "huge head"])

@@ -33,6 +33,10 @@ def test_what_a_python_service_has_only_buffered_is_not_confirmed(lab, network):
     python_check(lab.folder("app"), network.file, "read_ahead")
 
 
+def test_a_listener_takes_a_whole_backlog_with_few_files_and_is_then_busy(lab, network):
+    python_check(lab.folder("app"), network.file, "backlog")
+
+
 def test_it_takes_no_signal_port_or_process_and_lets_its_application_exit(lab, network):
     python_check(lab.folder("app"), network.file, "manners")
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import resource
 import sys
 import time
 
@@ -130,6 +131,25 @@ async def read_ahead():
         far_writer.close()
         with pytest.raises(lanternhouse.InDoubtError):
             await lanternhouse.flush(writer)
+
+
+async def backlog():
+    """A listener's room is its backlog, however few files the process may open."""
+    resource.setrlimit(resource.RLIMIT_NOFILE, (512, 512))
+    async with Node("a", "network.toml") as host, Node("b", "network.toml") as crowd:
+        listener = await listen(host)
+        waiting = []
+        for _ in range(32):
+            waiting += await asyncio.gather(*(dial(crowd, listener.address) for _ in range(32)))
+        async with Node("c", "network.toml") as newcomer:
+            for _ in range(5):
+                with pytest.raises(lanternhouse.DialError) as refusal:
+                    await newcomer.dial(listener.address, 7)
+                if refusal.value.code == Code.BUSY:
+                    break
+            assert refusal.value.code == Code.BUSY
+        for _, writer in waiting:
+            writer.transport.abort()
 
 
 async def contacts(count):

@@ -55,6 +55,17 @@ TEST_F(ClosedStream, IsResetIfItsPeerTakesNothingForTenMinutes) {
   EXPECT_EQ(hub->fate(), Fate::kLost);
 }
 
+TEST_F(ClosedStream, IsNotKeptByAPeerThatHasConfirmedTheEndAndNeverEnds) {
+  scheduler.advance(1s);
+  while (pipe->read(block).status == Transfer::kDone) continue;
+  scheduler.advance(15min);
+  pipe->take_receipt({.read = 3001});
+  scheduler.advance(10min);
+  EXPECT_TRUE(was_reset);
+  pipe.reset();
+  EXPECT_EQ(hub->fate(), Fate::kRead);
+}
+
 TEST_F(ClosedStream, IsNoLossOnceAllIsReadWhateverFollows) {
   pipe->take_receipt({.read = 3000});
   pipe.reset();

@@ -25,9 +25,9 @@ State after(std::initializer_list<std::string> lines) {
 constexpr const char* kGet = ">GET / HTTP/1.1\r\n\r\n";
 constexpr const char* kHeadOfTwo = "<HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n";
 
-TEST(HttpTurns, AConnectionIsIdleUntilAWholeHeadAndAfterAWholeAnswer) {
+TEST(HttpTurns, AConnectionIsIdleOnlyBeforeARequestAndAfterAWholeAnswer) {
   EXPECT_EQ(after({}), State::kIdle);
-  EXPECT_EQ(after({">GET / HTTP/1.1\r\nHost:"}), State::kIdle);
+  EXPECT_EQ(after({">GET / HTTP/1.1\r\nHost:"}), State::kUploading);
   EXPECT_EQ(after({kGet}), State::kAnswering);
   EXPECT_EQ(after({kGet, kHeadOfTwo, "<a"}), State::kAnswering);
   EXPECT_EQ(after({kGet, kHeadOfTwo, "<ab"}), State::kIdle);
@@ -48,7 +48,7 @@ TEST(HttpTurns, AnUploadLastsUntilItsLastByte) {
 }
 
 TEST(HttpTurns, WhatCannotBeFollowedIsNeverTakenForIdle) {
-  EXPECT_EQ(after({kGet, "<HTTP/1.1 101 Switching Protocols\r\n\r\n"}), State::kOpaque);
+  EXPECT_EQ(after({kGet, "<HTTP/1.1 101 Switching Protocols\r\n\r\n"}), State::kUpgraded);
   EXPECT_EQ(after({">\x16\x03 nonsense\r\n\r\n"}), State::kOpaque);
   EXPECT_EQ(after({kHeadOfTwo}), State::kOpaque);
   std::string many_lines = ">GET / HTTP/1.1\r\n";

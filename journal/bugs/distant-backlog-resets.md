@@ -1,0 +1,17 @@
+# A crowd's confirmed connections to a distant backend were reset
+
+**Found by** a model tester.
+
+**How it showed.** A backend 1 ms away had a backlog of 5 and took 50 connections a second. Of 300 visits in crowds of 100, up to 66 were confirmed and then reset. If the backend spoke first, they hung for 40 s before that.
+
+**Cause.** Up to 64 dials left at once. The far kernel answers each SYN that finds one place free, some with cookies, and forgets those whose place has gone a round trip later. To the host they had connected.
+
+**Fix.** A backend that this machine's kernel does not show is dialled for one visitor at a time. Each dial's last ACK then arrives before the next SYN.
+At first each port of each loop took its own turns, and with eight loops 45 of 300 were still reset. Now they share one line, `DialTurn`.
+A window that shrinks on loss was rejected, since the first overflow already loses connections. So was dialling again after a reset, which could deliver a request twice.
+
+**Cost.** One new connection for each round trip to the backend.
+
+**Limits.** Health probes, other hosts and the backend's other clients take no turn, so many of those at once can still overfill it.
+
+**Test.** `test_distant_backends.py::test_a_crowd_that_is_larger_than_its_backlog_is_served_or_busy`.

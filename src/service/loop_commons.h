@@ -1,0 +1,65 @@
+#pragma once
+
+#include <atomic>
+#include <list>
+#include <map>
+#include <mutex>
+
+#include "crypto/secret.h"
+#include "runtime/loop.h"
+
+namespace lh {
+
+class DialTurn;
+
+// One name for a backend, however it was spelled.
+std::string place_of(const SocketAddress& address);
+
+// What all of a host's loops, services and ports share of one backend.
+struct BackendRecord {
+  // When each reason to leave a probe unanswered was last seen. Its program read or sent, or a
+  // visitor's transfer may have held its last worker:
+  std::atomic<Time> occupied;
+  // A WebSocket that carries nothing may have held that worker:
+  std::atomic<Time> kept_quiet;
+
+  std::mutex turns_mutex;
+  std::list<DialTurn*> turns;
+};
+
+// A place in the line to dial one backend. The turn lasts until this is destroyed.
+class DialTurn {
+ public:
+  // `on_turn` comes on that loop, and never inside this call.
+  DialTurn(std::shared_ptr<BackendRecord> record, Loop& loop, Task on_turn);
+  DialTurn(const DialTurn&) = delete;
+  DialTurn& operator=(const DialTurn&) = delete;
+  ~DialTurn();
+
+ private:
+  void wake() { loop_.defer(on_turn_); }
+
+  const std::shared_ptr<BackendRecord> record_;
+  Loop& loop_;
+  Lifetime lifetime_;
+  const Task on_turn_;
+  std::list<DialTurn*>::iterator place_;
+};
+
+// What all the loops of one host share. Any of their threads may use it.
+class LoopCommons {
+ public:
+  std::shared_ptr<BackendRecord> record_of(const std::string& place);
+
+  // Each loop has a Host::id of its own.
+  void add_loop(const Secret& id);
+  std::vector<Secret> loops() const;
+
+ private:
+  mutable std::mutex mutex_;
+  std::map<std::string, std::weak_ptr<BackendRecord>> records_;
+  std::size_t kept_ = 0;
+  std::vector<Secret> loops_;
+};
+
+}  // namespace lh

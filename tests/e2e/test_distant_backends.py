@@ -1,0 +1,93 @@
+"""A backend a round trip away, whose kernel answers for it when it has no room or has hung."""
+
+import os
+import signal
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from harness import SocksError, eventually, read_exactly
+from harness.replicas import service_of, serving
+from harness.servers import running
+
+from rig.fabric import Fabric
+from rig.plan import local_addresses
+from rig.scenario import Group, Scenario
+
+BUSY = 0x06
+
+# It speaks first, has a backlog of 5, and takes 50 connections a second.
+GREETER = """
+import contextlib, socket, time
+server = socket.create_server(("", 80), backlog=5)
+while True:
+    with server.accept()[0] as stream, contextlib.suppress(OSError):
+        stream.sendall(b"hello")
+    time.sleep(0.02)
+"""
+CHAT = """
+import http.server
+class Chat(http.server.BaseHTTPRequestHandler):
+    def do_GET(self):
+        self.send_response_only(101 if self.path == "/chat" else 200)
+        self.end_headers()
+        print(self.path, flush=True)
+        while self.path == "/chat" and self.rfile.read(6):
+            self.wfile.write(b"\\x8a\\0")
+http.server.ThreadingHTTPServer(("", 80), Chat).serve_forever()
+"""
+
+
+def start_far_away(lab, script, **streams):
+    """Moves the test to a machine of its own. Returns the server's process and its address."""
+    try:
+        fabric = lab.enter_context(Fabric(Scenario(0, [Group("a"), Group("b")], round_trip_ms=10)))
+    except PermissionError:
+        pytest.skip("making network namespaces needs root")
+    here, there = fabric.networks
+    lab.enter_context(here.entered())
+    server = lab.enter_context(running(*there.prefix, sys.executable, "-c", script, **streams))
+    return server, f"{local_addresses(2)[1]}:80"
+
+
+@pytest.mark.parametrize("loops, ports", [(1, 1), (3, 4)])
+def test_a_crowd_that_is_larger_than_its_backlog_is_served_or_busy(lab, loops, ports):
+    _, backend = start_far_away(lab, GREETER)
+    network = lab.network(relays=12, authorities=1)
+    flags = ["--shared", f"--loops={loops}"] if loops > 1 else []
+    host = lab.host(network, {80 + n: backend for n in range(ports)}, *flags)
+    client, address = lab.client(network), host.address
+    eventually(lambda: host.status()["healthy"] and serving(host) == loops)
+
+    def greeting(number):
+        try:
+            with client.connect(address, 80 + number % ports, f"u{number % 15}") as stream:
+                return read_exactly(stream, 5)
+        except SocksError as error:
+            return error.code
+
+    assert greeting(0) == b"hello"
+    with ThreadPoolExecutor(100) as crowd:
+        assert set(crowd.map(greeting, range(200))) - {BUSY} == {b"hello"}
+
+
+def test_pings_that_only_its_kernel_takes_hide_no_hang(lab):
+    log = lab.folder("server") / "log"
+    server, backend = start_far_away(lab, CHAT, stdout=lab.enter_context(log.open("w")))
+    lab.callback(server.send_signal, signal.SIGCONT)
+    network = lab.network(relays=12, authorities=1)
+    host, client = lab.host(network, {80: backend}, "--health=80=/health"), lab.client(network)
+    eventually(lambda: host.status().get("healthy"))
+    with client.connect(host.address) as chat:
+        chat.sendall(b"GET /chat HTTP/1.1\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\r\n")
+        assert read_exactly(chat, 12) == b"HTTP/1.0 101"
+        eventually(lambda: log.read_text().partition("/chat")[2].count("/health") > 3)
+        os.kill(server.pid, signal.SIGSTOP)
+
+        def found_after_a_ping():
+            chat.sendall(b"\x89\x80mask")
+            time.sleep(0.2)
+            return "does not answer" in service_of(host).get("unwell", "")
+
+        eventually(found_after_a_ping)
