@@ -75,13 +75,13 @@ int on_node(lh_node* node, const std::function<void(Engine&)>& work) noexcept {
   return run([&] { find(node)->call(work); });
 }
 
-using ListChange = void(Host&, const std::string& service, const DhPublic&, const DiskDone&);
+using ListChange = void(Host&, Listener&, const DhPublic&, const DiskDone&);
 
 int change_list(lh_listener* listener, const char* public_key, ListChange change) noexcept {
   return run([&] {
     const auto found = find(listener);
     node_of(*found)->await([=, key = read_public_key(public_key)](Engine& engine, auto& done) {
-      change(engine.host_of(*found), found->name(), key, done);
+      change(engine.host_of(*found), *found, key, done);
     });
   });
 }
@@ -213,15 +213,16 @@ int lh_accept(lh_listener* listener, int timeout_ms, lh_stream** stream) {
 
 int lh_listener_allow(lh_listener* listener, const char* public_key) {
   return change_list(listener, public_key,
-                     [](Host& host, const auto& service, const auto& key, const auto& done) {
-                       host.allow(service, to_hex(key.bytes), key, done);
+                     [](Host& host, auto& service, const auto& key, const auto& done) {
+                       host.allow(service.name(), to_hex(key.bytes), key, done);
                      });
 }
 
 int lh_listener_revoke(lh_listener* listener, const char* public_key) {
   return change_list(listener, public_key,
-                     [](Host& host, const auto& service, const auto& key, const auto& done) {
-                       host.revoke(service, to_hex(key.bytes), done);
+                     [](Host& host, auto& service, const auto& key, const auto& done) {
+                       host.revoke(service.name(), to_hex(key.bytes), done);
+                       service.turn_away(key);
                      });
 }
 

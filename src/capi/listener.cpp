@@ -36,4 +36,11 @@ bool Listener::offer(std::shared_ptr<Stream> stream) {
   return true;
 }
 
+void Listener::turn_away(const DhPublic& client) {
+  const Lock lock(mutex_);
+  for (auto& stream : std::exchange(waiting_, {})) {
+    stream->client() == client ? stream->reset() : waiting_.push_back(std::move(stream));
+  }
+}
+
 }  // namespace lh::capi

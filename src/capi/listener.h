@@ -26,6 +26,8 @@ class Listener final : public Object {
   std::size_t backlog_left() const;
   // False if it has no room, or is closed.
   [[nodiscard]] bool offer(std::shared_ptr<Stream> stream);
+  // Resets that client's streams that wait, so that none is accepted.
+  void turn_away(const DhPublic& client);
 
   // These are set before the application has its handle.
   std::weak_ptr<NodeThread> node;

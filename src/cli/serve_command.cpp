@@ -133,6 +133,7 @@ class Tenure {
     replacement_.emplace(daemon.loop(), host, std::move(loan_.lender), loan_.terms);
     replacement_->on_done = [&, this] {
       daemon.take_place();
+      host.take_place();
       if (loan_.metrics) metrics_.emplace(daemon.loop(), std::move(loan_.metrics), pages_);
     };
     replacement_->on_failed = [&](const std::string& why) {
@@ -174,6 +175,7 @@ int serve(const Arguments& arguments) {
   // A take-over that was asked for before has been done, and another host may have made one since.
   const bool keeps_place = loan.lender && (!given.takes_over || loan.terms.at("take-over") == true);
   for (ServiceConfig& service : options.services) service.replaces = keeps_place;
+  options.on_trial = static_cast<bool>(loan.lender);
   daemon.watch_disk();
   node::Node node(daemon.loop(), daemon.state(), settings);
   Host& host = node.start_host(daemon.state(), options, loops);

@@ -84,15 +84,21 @@ std::string describe_services(const Json& answer) {
   return rows.empty() ? "no services" : rows;
 }
 
+// A host of release 0.4.0 names hosts that have not confirmed, and calls that no error.
 std::string describe_revocation(const Json& answer) {
   std::string lines = "revoked: " + answer.at("revoked").get<std::string>();
-  for (const Json& instance : answer.at("unconfirmed")) {
-    lines += fmt::format(
-        "\nunconfirmed: instance {} has not answered. If it is alive, it learns of this from the "
-        "descriptor; if this host is not healthy, run 'revoke' there too",
-        instance.get<std::string>());
-  }
+  for (const Json& instance : answer.at("unconfirmed"))
+    lines +=
+        fmt::format("\nunconfirmed: instance {} has not answered", instance.get<std::string>());
   return lines;
+}
+
+int revoke(const Arguments& arguments) {
+  Json request{{"command", "revoke"},
+               {"name", arguments["name"].text()},
+               {"client", arguments["client"].text()}};
+  if (arguments.flag("forget-silent")) request["forget-silent"] = true;
+  return print_answer(arguments, ask(arguments["state"].path(), request), describe_revocation);
 }
 
 }  // namespace
@@ -135,9 +141,16 @@ Command service_allow_command() {
 }
 
 Command service_revoke_command() {
-  return request_command("revoke",
-                         "Shut a client out on every host of a service, and end its streams.",
-                         " ssh alice", {name_operand(), client_operand()}, describe_revocation);
+  return {.name = "service revoke",
+          .summary = "Shut a client out on every host of a service, and end its streams.",
+          .example = "lanternhouse service revoke --state ./host ssh alice",
+          .options = {name_operand(),
+                      client_operand(),
+                      {"forget-silent", "", "Take the hosts that do not answer to be gone for good",
+                       Option::kSwitch},
+                      state_option("host"),
+                      json_option()},
+          .run = revoke};
 }
 
 }  // namespace lh

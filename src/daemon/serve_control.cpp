@@ -1,8 +1,10 @@
 #include "daemon/serve_control.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "base/error.h"
+#include "control/answer.h"
+#include "crypto/client_key_text.h"
 #include "crypto/key_file.h"
 #include "daemon/serve_config.h"
 
@@ -37,6 +39,32 @@ DiskDone once_stored(const Reply& reply, const Task& then) {
   };
 }
 
+ClientDecisions decisions_in(const Json& bequest) {
+  if (!bequest.contains("decisions")) return {};
+  const std::string text = bequest["decisions"];
+  Bytes stored(text.size() / 2);
+  auto decisions = from_hex(text, stored) ? parse_decisions(stored) : std::nullopt;
+  if (!decisions) throw Error("the running host's record of clients cannot be read");
+  return std::move(*decisions);
+}
+
+Json revocation_outcome(const std::string& client, const RevocationReach& reach) {
+  Json outcome{{"revoked", client}, {"unconfirmed", reach.unconfirmed}};
+  std::vector<std::string> unknown;
+  unknown.reserve(reach.unconfirmed.size() + 1);
+  for (const std::string& id : reach.unconfirmed)
+    unknown.push_back(fmt::format("instance {} has not answered that it has stored this", id));
+  if (!reach.has_looked) unknown.emplace_back("no directory has said which other hosts there are");
+  if (unknown.empty()) return outcome;
+  outcome.update(failure(
+      "unconfirmed",
+      fmt::format("'{}' is shut out on this host, but may still be served by another: {}. Repeat "
+                  "this once all hosts are in touch{}",
+                  client, fmt::join(unknown, "; "),
+                  reach.has_looked ? ", or with --forget-silent if those are gone for good" : "")));
+  return outcome;
+}
+
 }  // namespace
 
 void answer_rejoin(ControlServer& server, Host& host) {
@@ -63,7 +91,8 @@ HostControl::HostControl(Loop& loop, Host& host, ControlServer& server, Path sta
   server.handle("remove", {"name"}, std::bind_front(&HostControl::remove, this));
   server.handle("list", {}, [this](const Json& /*request*/, const Reply& reply) { list(reply); });
   server.handle("allow", {"name", "client", "key"}, std::bind_front(&HostControl::allow, this));
-  server.handle("revoke", {"name", "client"}, std::bind_front(&HostControl::revoke, this));
+  server.handle("revoke", {"name", "client", "forget-silent"},
+                std::bind_front(&HostControl::revoke, this));
 }
 
 Setting HostControl::fields(const Json& request) const {
@@ -109,7 +138,14 @@ void HostControl::add(const Json& request, const Reply& reply) {
 Json HostControl::bequest() const {
   Json all = Json::array();
   for (const auto& [name, added] : added_) {
-    if (!added.ephemeral) all.push_back({{"request", added.request}, {"clients", added.clients}});
+    if (added.ephemeral) continue;
+    Json& one = all.emplace_back(Json{{"request", added.request}, {"clients", Json::object()}});
+    // Any other has them on the disk.
+    if (!host_.config_of(name).key) continue;
+    const ClientKeeper& clients = *host_.clients_of(name);
+    for (const auto& [client, key] : clients.guests().allowed())
+      one["clients"][client] = format_client_key(key);
+    one["decisions"] = to_hex(stored_form(clients.record()->decisions()));
   }
   return all;
 }
@@ -120,15 +156,12 @@ void HostControl::inherit(const Json& bequest) {
     config.replaces = true;
     // It has since been put in the configuration.
     if (host_.find(config.name) != nullptr) continue;
-    host_.add(config);
-    Added& added = added_.try_emplace(config.name, loop_, Reply({}, 0)).first->second;
-    added.request = one.at("request");
-    added.clients = one.at("clients");
-    const Setting table = fields({{"clients", added.clients}});
-    for (const Setting& client : table["clients"].members) {
-      host_.allow(config.name, client.name, read_client_key(client),
-                  [](const auto& /*failure*/) {});
-    }
+    GuestList guests;
+    const Setting table = fields({{"clients", one.at("clients")}});
+    for (const Setting& client : table["clients"].members)
+      guests[client.name] = read_client_key(client);
+    host_.inherit(config, std::move(guests), decisions_in(one));
+    added_.try_emplace(config.name, loop_, Reply({}, 0)).first->second.request = one.at("request");
   }
 }
 
@@ -142,8 +175,10 @@ void HostControl::finish_adding(const ServiceConfig& config, const Json& request
   added.request = request;
   added.answer = {{"name", name}, {"address", format_address(service.key())}};
   if (const auto warning = loopback_warning({&config, 1})) added.answer["warning"] = *warning;
-  added.limit.start_at(deadline, [this, name, &service] {
-    end(name, "timeout", "the service was not added: " + service.trouble().value_or("too slow"));
+  added.limit.start_at(deadline, [this, name] {
+    // A reload with later keys makes the service anew.
+    const auto why = host_.require(name).trouble();
+    end(name, "timeout", "the service was not added: " + why.value_or("too slow"));
   });
   if (!ephemeral) return;
   reply.on_hangup(added.lifetime.guard([this, name] { end(name, "failed", "its program left"); }));
@@ -196,14 +231,12 @@ void HostControl::allow(const Json& request, const Reply& reply) {
   const Setting given = fields(request);
   const std::string name = given["name"].word();
   const std::string client = read_name(given["client"]);
-  const auto answer = [reply, client](const std::optional<Acknowledgement>& done) {
+  const auto answer = [=, this](const std::optional<Acknowledgement>& done) {
+    if (host_.find(name) != nullptr && !host_.clients_of(name)->guests().allowed().contains(client))
+      return reply.fail("failed", kOvertaken);
     reply.send({{"allowed", client}, {"published", done.has_value()}});
   };
   host_.allow(name, client, read_client_key(given["key"]), once_stored(reply, [=, this] {
-                const auto added = added_.find(name);
-                if (added != added_.end() && added->second.request.contains("key")) {
-                  added->second.clients[client] = request["key"];
-                }
                 // The client stays on the list, even if the service is removed.
                 reply.otherwise({{"allowed", client}, {"published", false}});
                 Service* service = host_.find(name);
@@ -215,14 +248,25 @@ void HostControl::revoke(const Json& request, const Reply& reply) {
   const Setting given = fields(request);
   const std::string name = given["name"].word();
   const std::string client = given["client"].word();
-  const auto answer = [reply, client](const std::vector<std::string>& unconfirmed) {
-    reply.send({{"revoked", client}, {"unconfirmed", unconfirmed}});
+  const bool forget_silent = given.flag("forget-silent");
+  const std::weak_ptr<ClientKeeper> keeper = host_.clients_of(name);
+  const auto key = std::make_shared<DhPublic>();
+  const auto answer = [=](const RevocationReach& reach) {
+    const auto clients = keeper.lock();
+    if (!clients) return;
+    if (!clients->record()->revocations().has(*key))
+      return reply.fail("failed",
+                        "the client was allowed again meanwhile, here or on another host");
+    const Json outcome = revocation_outcome(client, reach);
+    if (!outcome.contains("error")) clients->finish(client);
+    reply.send(outcome);
   };
-  host_.revoke(name, client, once_stored(reply, [=, this] {
-                 Service* service = host_.find(name);
-                 service != nullptr ? service->await_revocations(answer) : answer({});
-               }));
-  if (added_.contains(name)) added_.at(name).clients.erase(client);
+  *key = keeper.lock()->revoke(client, once_stored(reply, [=, this] {
+                                 // For a service that ends before it has heard from the others.
+                                 reply.otherwise(revocation_outcome(client, {}));
+                                 if (Service* service = host_.find(name))
+                                   service->await_revocations(forget_silent, answer);
+                               }));
 }
 
 }  // namespace lh

@@ -31,8 +31,6 @@ class HostControl {
     Reply reply;
     Json answer;
     Json request;
-    // The keys of those that were allowed since, by name, if they are on no disk.
-    Json clients = Json::object();
     bool ephemeral = false;
     Timer limit;
     // A later service of the same name is not ended by this one's connection.

@@ -66,15 +66,14 @@ Bytes stored_form(const GuestList& guests) {
       bytes_of(fmt::format("{} = \"{}\"\n{}", kChecksumKey, checksum(guests), lines_of(guests))));
 }
 
-Readers all_clients(const ServiceConfig& config, const GuestList& guests) {
-  if (!config.clients) return std::nullopt;
-  std::set<DhPublic> keys(config.clients->begin(), config.clients->end());
+void check_client_count(const std::string& service, const std::vector<DhPublic>& setting,
+                        const GuestList& guests) {
+  std::set<DhPublic> keys(setting.begin(), setting.end());
   for (const auto& [name, key] : guests) keys.insert(key);
   if (keys.size() > kMostAuthorisedClients) {
-    throw UsageError(fmt::format("service '{}' can have {} clients at most", config.name,
-                                 kMostAuthorisedClients));
+    throw UsageError(
+        fmt::format("service '{}' can have {} clients at most", service, kMostAuthorisedClients));
   }
-  return std::vector(keys.begin(), keys.end());
 }
 
 }  // namespace lh

@@ -14,7 +14,8 @@ std::optional<GuestList> load_guests(const Path& file);
 // What that file holds.
 Bytes stored_form(const GuestList& guests);
 
-// Those that the configuration lists, and the guests. Throws UsageError if there are too many.
-Readers all_clients(const ServiceConfig& config, const GuestList& guests);
+// Throws UsageError if the `clients` setting and the guests are too many together.
+void check_client_count(const std::string& service, const std::vector<DhPublic>& setting,
+                        const GuestList& guests);
 
 }  // namespace lh

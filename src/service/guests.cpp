@@ -28,14 +28,7 @@ GuestList Guests::wanted() const {
   return all;
 }
 
-std::optional<std::string> Guests::trouble() const {
-  if (!file_ || !file_->failure()) return std::nullopt;
-  return "its list of clients is not stored, so a restart could let in one that was shut out: " +
-         *file_->failure();
-}
-
 void Guests::adopt(GuestList read) {
-  if (!file_) return;
   allowed_ = std::move(read);
   if (settled()) return;
   std::erase_if(allowed_, [this](const auto& guest) {
@@ -53,7 +46,9 @@ void Guests::allow(const std::string& client, const DhPublic& key, const DiskDon
     }
   }
   if (allowed_.contains(client)) {
-    return scheduler_.defer(lifetime_.guard([done] { done(std::nullopt); }));
+    return scheduler_.defer(lifetime_.guard([=, this] {
+      done(allowed_.contains(client) ? std::nullopt : std::optional<std::string>(kOvertaken));
+    }));
   }
   joining_[client] = key;
   save([=, this](const auto& failure) {
@@ -61,11 +56,10 @@ void Guests::allow(const std::string& client, const DhPublic& key, const DiskDon
       return list.contains(client) && list.at(client) == key;
     };
     if (is_in(allowed_)) return done(std::nullopt);
-    if (!is_in(joining_)) return done(failure.value_or("the client was revoked meanwhile"));
+    if (!is_in(joining_)) return done(failure.value_or(std::string(kOvertaken)));
     if (failure) return give_up(client, *failure, done);
     allowed_.insert(joining_.extract(client));
     leaving_.erase(client);
-    on_change();
     done(std::nullopt);
   });
 }
@@ -80,14 +74,11 @@ void Guests::give_up(const std::string& client, const std::string& why, const Di
   });
 }
 
-DhPublic Guests::revoke(const std::string& client, const DiskDone& done) {
+std::optional<DhPublic> Guests::revoke(const std::string& client, const DiskDone& done) {
   for (GuestList* list : {&allowed_, &joining_}) {
     if (const auto guest = list->extract(client)) leaving_[client] = guest.mapped();
   }
-  if (!leaving_.contains(client)) {
-    throw UsageError(fmt::format("the service has no client '{}'", client));
-  }
-  on_change();
+  if (!leaving_.contains(client)) return std::nullopt;
   save([=, this](const auto& failure) {
     if (failure) return done(fmt::format("revoked only in memory: {}; {}", *failure, kUnsaved));
     if (settled()) leaving_.erase(client);

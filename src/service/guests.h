@@ -7,6 +7,7 @@ namespace lh {
 
 // How the failure of `allow` begins if the disk may hold the client all the same.
 inline constexpr std::string_view kUnknownOutcome = "the outcome is unknown";
+inline constexpr std::string_view kOvertaken = "the client was revoked meanwhile";
 
 // One service's GuestList, and the file that keeps it. A client is let in only once it is on the
 // disk, and is shut out before it is off it. After a failed write the file is written again until
@@ -22,17 +23,15 @@ class Guests {
   GuestList wanted() const;
   // Whether the file has caught up with every change.
   bool settled() const { return !file_ || file_->settled(); }
-  std::optional<std::string> trouble() const;
+  std::optional<std::string> failure() const { return file_ ? file_->failure() : std::nullopt; }
 
-  // The file has just been read, and may have been edited. Does not call `on_change`.
+  // The file has just been read, and may have been edited.
   void adopt(GuestList read);
   // Throws UsageError if the name or the key is another's.
   void allow(const std::string& client, const DhPublic& key, const DiskDone& done);
-  // Returns its key. It can be repeated until it has succeeded. Throws UsageError for a stranger.
-  DhPublic revoke(const std::string& client, const DiskDone& done);
-
-  // `allowed` has changed. Inside `revoke`, this comes at once.
-  Callback<> on_change;
+  // Returns its key, and can be repeated until it has succeeded. For a stranger it returns nothing,
+  // and never calls `done`.
+  std::optional<DhPublic> revoke(const std::string& client, const DiskDone& done);
 
  private:
   void save(const DiskDone& done);

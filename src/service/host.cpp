@@ -75,6 +75,7 @@ Host::Host(Loop& loop, const Options& options)
       upkeep_{{{origin_, rings_.front(), Colour::kAmber}, {origin_, rings_.back(), Colour::kBlue}}},
       commons_{origin_, upkeep_, SessionCommons(loop, options.loop_commons),
                options.points_at_seats, id_for(options, origin_.random())},
+      on_trial_(options.on_trial),
       drain_(loop),
       reminder_(loop),
       pulse_(loop) {
@@ -188,8 +189,8 @@ void Host::check_key(const StoredService& found, const Service& running) const {
 
 void Host::check_clients(const StoredService& found) const {
   const ServiceConfig& config = found.config;
-  const auto held = guest_files_.find(config.name);
-  const bool unsettled = held != guest_files_.end() && !held->second->settled();
+  const auto held = stored_clients_.find(config.name);
+  const bool unsettled = held != stored_clients_.end() && !held->second->guests().settled();
   if (!stores(config) || (!found.guests && !unsettled)) return;
   // One lost line must not open a service to everyone.
   if (!config.clients || admits_any_key(config.clients)) {
@@ -199,8 +200,8 @@ void Host::check_clients(const StoredService& found) const {
                     config.name, service_file(state_, config.name, ".clients").string()));
   }
   GuestList most = found.guests.value_or(GuestList());
-  if (unsettled) most.merge(held->second->wanted());
-  all_clients(config, most);
+  if (unsettled) most.merge(held->second->guests().wanted());
+  check_client_count(config.name, *config.clients, most);
 }
 
 // Keys are made only after this, so that a mistake leaves none behind.
@@ -288,33 +289,52 @@ void Host::replace(StoredServices found) {
 Service& Host::add(const ServiceConfig& config) {
   StoredServices found = read({config}, false);
   store_keys(state_, found);
+  // It has no past here, so all of its setting is new.
+  if (!stores(config)) found.front().decisions.setting.emplace();
   return install(std::move(found.front()));
+}
+
+void Host::inherit(const ServiceConfig& config, GuestList guests, ClientDecisions decisions) {
+  StoredServices found = read({config}, false);
+  store_keys(state_, found);
+  if (!stores(config)) {
+    found.front().guests = std::move(guests);
+    found.front().decisions = std::move(decisions);
+  }
+  install(std::move(found.front()));
+}
+
+void Host::take_place() {
+  on_trial_ = false;
+  for (auto& [name, entry] : services_) entry.clients->take_place();
+}
+
+std::shared_ptr<ClientKeeper> Host::keeper_for(const ServiceConfig& config) {
+  const auto held = stored_clients_.find(config.name);
+  if (stores(config) && held != stored_clients_.end()) return held->second;
+  const auto keeper =
+      std::make_shared<ClientKeeper>(origin_.loop(), stores(config) ? state_ : Path(), config.name,
+                                     [this] { return network_time(origin_); });
+  if (stores(config)) stored_clients_[config.name] = keeper;
+  return keeper;
 }
 
 Service& Host::install(StoredService found) {
   const std::string name = found.config.name;
   const bool stored = stores(found.config);
   Entry& entry = services_[name];
-  const Readers listed = entry.service ? entry.config.clients : found.listed;
-  entry.config = std::move(found.config);
-  entry.configured = found.configured;
-  if (stored && !guest_files_.contains(name)) {
-    guest_files_[name] =
-        std::make_shared<Guests>(origin_.loop(), service_file(state_, name, ".clients"));
-  }
-  entry.guests =
-      stored ? guest_files_.at(name) : std::make_shared<Guests>(origin_.loop(), std::nullopt);
-  entry.guests->adopt(std::move(found.guests).value_or(GuestList()));
-  entry.guests->on_change = [this, &entry] { apply(entry, entry.service->identity()); };
+  if (!entry.clients) entry.clients = keeper_for(found.config);
   // Whoever has the old keys knows its points, and may be among its siblings, so it starts afresh.
   if (entry.service && entry.service->identity().terms() != found.identity->terms()) {
-    found.revoked = entry.service->membership().revocations().all();
     entry.service->withdraw();
     entry.service.reset();
   }
-  apply(entry, *found.identity, found.revoked);
-  if (stored && entry.config.clients) follow_listed(entry, listed);
-  unlist_revoked(entry);
+  entry.clients->on_change = nullptr;
+  entry.clients->configure(found, on_trial_);
+  entry.config = std::move(found.config);
+  entry.configured = found.configured;
+  apply(entry, *found.identity);
+  entry.clients->on_change = [&entry] { entry.service->follow_clients(); };
   names_by_key_[entry.service->key()] = name;
   if (stored && origin_.began_without_guards() && !made_.contains(name)) {
     if (!std::exchange(new_guards_, true)) log::warning("{}", kLostGuards);
@@ -323,88 +343,27 @@ Service& Host::install(StoredService found) {
   return *entry.service;
 }
 
-void Host::apply(Entry& entry, const Identity& identity, const Revocations::List& revoked) {
-  ServiceConfig whole = entry.config;
-  whole.clients = all_clients(entry.config, entry.guests->allowed());
+void Host::apply(Entry& entry, const Identity& identity) {
   if (entry.service) {
-    entry.service->configure(identity, whole);
-    return on_service_changed(whole.name);
+    entry.service->configure(identity, entry.config);
+    return on_service_changed(entry.config.name);
   }
-  entry.service = std::make_unique<Service>(commons_, identity, whole, revoked);
-  entry.service->on_revocations = [this, &entry] {
-    store_revocations(entry);
-    unlist_revoked(entry);
-  };
-  entry.service->on_reachable = [this, name = whole.name, key = identity.key()] {
+  entry.service =
+      std::make_unique<Service>(commons_, identity, entry.config, entry.clients->record());
+  entry.service->on_clients = [&entry] { entry.clients->review(); };
+  entry.service->on_reachable = [this, name = entry.config.name, key = identity.key()] {
     on_service_changed(name);
     on_reachable(name, key);
   };
 }
 
-void Host::store_revocations(Entry& entry) {
-  if (!stores(entry.config)) return;
-  if (!entry.revoked_file)
-    entry.revoked_file.emplace(origin_.loop(), service_file(state_, entry.config.name, ".revoked"));
-  entry.revoked_file->save(stored_form(entry.service->membership().revocations().all()));
-}
-
-// A change of the `clients` setting counts the same whether a reload or a start applies it.
-void Host::follow_listed(Entry& entry, const Readers& before) {
-  const std::vector<DhPublic>& now = *entry.config.clients;
-  if (before ? *before == now : now.empty()) return;
-  if (before) {
-    const std::vector<DhPublic> all = *all_clients(entry.config, entry.guests->allowed());
-    for (const DhPublic& key : *before) {
-      if (std::ranges::count(all, key) == 0) entry.service->set_revoked(key, true);
-    }
-    for (const DhPublic& key : now) {
-      if (std::ranges::count(*before, key) == 0) entry.service->set_revoked(key, false);
-    }
-  }
-  if (!entry.listed_file)
-    entry.listed_file.emplace(origin_.loop(), listed_clients_file(state_, entry.config.name));
-  entry.listed_file->save(wire::encode(now));
-}
-
-void Host::unlist_revoked(Entry& entry) {
-  const Revocations& revoked = entry.service->membership().revocations();
-  if (revoked.without(entry.config.clients) != entry.config.clients) {
-    log::warning(
-        "service '{}': a key in its 'clients' setting has been revoked, and stays shut out; remove "
-        "it there, or let it in again with 'service allow'",
-        entry.config.name);
-  }
-  for (const auto& [client, key] : GuestList(entry.guests->allowed())) {
-    if (!revoked.has(key)) continue;
-    log::warning("service '{}': client '{}' has been revoked, and is taken off this host's list",
-                 entry.config.name, client);
-    entry.guests->revoke(client, [](const auto& /*failure*/) {});
-  }
-}
-
-void Host::allow(const std::string& name, const std::string& client, const DhPublic& key,
-                 const DiskDone& done) {
-  const Entry& host = entry(name);
-  if (key == universal_reader().public_key()) throw UsageError("everybody has that key");
-  if (!host.config.clients || admits_any_key(host.config.clients)) {
-    throw UsageError(fmt::format("service '{}' is open to all; set private = true first", name));
-  }
-  GuestList guests = host.guests->wanted();
-  guests[client] = key;
-  all_clients(host.config, guests);
-  // If the configuration lists that key too, the list does not change.
-  if (std::ranges::count(*host.config.clients, key) > 0) host.service->set_revoked(key, false);
-  host.guests->allow(client, key, done);
-}
-
 void Host::revoke(const std::string& name, const std::string& client, const DiskDone& done) {
-  const Entry& host = entry(name);
-  const auto listed = std::make_shared<bool>();
-  const DhPublic key = host.guests->revoke(client, [listed, done](const auto& failure) {
-    if (failure || !*listed) return done(failure);
-    done("the service's own 'clients' setting still lists that key; remove it there too");
+  // It calls nothing once it is gone.
+  ClientKeeper& clients = *entry(name).clients;
+  clients.revoke(client, [&clients, client, done](const auto& failure) {
+    if (!failure) clients.finish(client);
+    done(failure);
   });
-  *listed = host.config.clients && std::ranges::count(*host.config.clients, key) > 0;
 }
 
 void Host::remind() {
@@ -426,10 +385,12 @@ bool Host::remove(const std::string& name) {
   const auto gone = services_.extract(name);
   if (!gone) return false;
   names_by_key_.erase(gone.mapped().service->key());
-  gone.mapped().guests->on_change = nullptr;
+  // It may have heard of a revocation just now.
+  gone.mapped().clients->review();
+  gone.mapped().clients->on_change = nullptr;
   gone.mapped().service->withdraw();
-  if (stores(gone.mapped().config) && gone.mapped().guests->settled()) {
-    guest_files_.erase(gone.key());
+  if (stores(gone.mapped().config) && gone.mapped().clients->settled()) {
+    stored_clients_.erase(gone.key());
   }
   if (stores(gone.mapped().config)) {
     const Task forget = [state = state_, name = gone.key(), key = gone.mapped().service->key()] {
@@ -486,8 +447,9 @@ Json Host::health() const { return report(&Service::health); }
 Json Host::report(Json (Service::*of_each)()) const {
   std::optional<std::string> trouble = origin_.roster().trouble();
   if (!trouble) trouble = origin_.trouble();
-  for (const auto& [name, guests] : guest_files_) {
-    if (const auto why = guests->trouble()) trouble = fmt::format("service '{}': {}", name, *why);
+  for (const auto& [name, clients] : stored_clients_) {
+    if (const auto why = clients->disk_trouble())
+      trouble = fmt::format("service '{}': {}", name, *why);
   }
   Json services = Json::array();
   for (const auto& [name, entry] : services_) {
@@ -495,7 +457,10 @@ Json Host::report(Json (Service::*of_each)()) const {
     status.update(std::invoke(of_each, entry.service));
     status["private"] = entry.config.clients && !admits_any_key(entry.config.clients);
     if (admits_any_key(entry.config.clients)) status["any_key"] = true;
-    for (const auto& [client, key] : entry.guests->allowed()) status["clients"].push_back(client);
+    for (const auto& [client, key] : entry.clients->guests().allowed())
+      status["clients"].push_back(client);
+    if (const auto why = entry.clients->refusal(); why && !status.contains("trouble"))
+      status["trouble"] = *why;
     if (const auto complaint = trouble ? std::nullopt : complaint_in(status)) {
       trouble = fmt::format("service '{}': {}", name, *complaint);
     }

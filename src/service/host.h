@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "service/guests.h"
+#include "service/client_keeper.h"
 #include "service/service.h"
 #include "service/stored_services.h"
 
@@ -31,6 +31,8 @@ class Host {
     std::optional<Secret> id;
     // For a further loop: the first one's.
     std::shared_ptr<LoopCommons> loop_commons;
+    // It is to replace a running host, and changes no client's standing until `take_place`.
+    bool on_trial = false;
   };
 
   // Throws as `configure` does.
@@ -44,6 +46,10 @@ class Host {
   void reload(const std::vector<ServiceConfig>& configs, const DiskDone& done);
   // Throws as `configure` does, and if the name or the key is in use.
   Service& add(const ServiceConfig& config);
+  // The same for one that the host's last process had. Only if it was given its key are `guests`
+  // and `decisions` used, in place of its files.
+  void inherit(const ServiceConfig& config, GuestList guests, ClientDecisions decisions);
+  void take_place();
   // Does off the loop the writing that `add` would wait for, and throws as that does.
   void prepare(const ServiceConfig& config, const DiskDone& done);
   // Starts or changes a service that another host has read and checked.
@@ -53,11 +59,18 @@ class Host {
   // Resets its streams. False if there is none of that name.
   bool remove(const std::string& name);
 
-  // Both change the clients of a private service, and store the list unless the service was given
-  // its key. They throw UsageError. See Guests.
+  // These change the clients of a private service, and call `done` once that is stored, unless the
+  // service was given its key. They throw UsageError. See ClientKeeper.
   void allow(const std::string& name, const std::string& client, const DhPublic& key,
-             const DiskDone& done);
+             const DiskDone& done) {
+    entry(name).clients->allow(client, key, done);
+  }
+  // It does not wait for the other hosts.
   void revoke(const std::string& name, const std::string& client, const DiskDone& done);
+  // Throws UsageError if there is no service of that name.
+  const std::shared_ptr<ClientKeeper>& clients_of(const std::string& name) {
+    return entry(name).clients;
+  }
 
   // Null if there is none of that name.
   Service* find(const std::string& name);
@@ -96,11 +109,9 @@ class Host {
  private:
   struct Entry {
     ServiceConfig config;
-    std::shared_ptr<Guests> guests;
+    std::shared_ptr<ClientKeeper> clients;
     bool configured = false;
     std::unique_ptr<Service> service;
-    std::optional<SavedFile> revoked_file;
-    std::optional<SavedFile> listed_file;
   };
 
   bool stores(const ServiceConfig& config) const { return !config.key && !state_.empty(); }
@@ -114,10 +125,8 @@ class Host {
   void off_loop(const Task& work, std::size_t services, const Task& then, const DiskDone& failed);
   void replace(StoredServices found);
   Service& install(StoredService found);
-  void apply(Entry& entry, const Identity& identity, const Revocations::List& revoked = {});
-  void store_revocations(Entry& entry);
-  void follow_listed(Entry& entry, const Readers& before);
-  static void unlist_revoked(Entry& entry);
+  std::shared_ptr<ClientKeeper> keeper_for(const ServiceConfig& config);
+  void apply(Entry& entry, const Identity& identity);
   Entry& entry(const std::string& name);
   Json report(Json (Service::*of_each)()) const;
   void take_pulse();
@@ -133,7 +142,7 @@ class Host {
   std::map<std::string, Entry> services_;
   std::map<ServiceKey, std::string> names_by_key_;
   // Those that have a file, by service. One outlasts its service until it has settled.
-  std::map<std::string, std::shared_ptr<Guests>> guest_files_;
+  std::map<std::string, std::shared_ptr<ClientKeeper>> stored_clients_;
   // The services whose keys were made since the start.
   std::set<std::string> made_;
   // The relays that could be introduction points, as of the last roster.
@@ -143,6 +152,7 @@ class Host {
   // It has drawn guards for an old key. That is amiss, unless it is a standby, which needs its own.
   bool new_guards_ = false;
   bool lost_guards_ = false;
+  bool on_trial_;
   bool draining_ = false;
   Timer drain_;
   Timer reminder_;

@@ -33,32 +33,26 @@ bool any_of(const std::map<InstanceId, Sibling>& siblings, Test test) {
 
 }  // namespace
 
-Membership::Membership(const InstanceId& id, const ServiceConfig& config)
+Membership::Membership(const InstanceId& id, const ServiceConfig& config,
+                       std::shared_ptr<ClientRecord> record)
     : self_{.id = id,
             .priority = {.preferred = config.precedence != Precedence::kStandby,
                          .shared = config.shared}},
       precedence_(config.precedence),
       replaces_(config.replaces),
-      clients_(config.clients) {
-  review_readers();
+      asks_to_share_(config.shared),
+      record_(std::move(record)) {
+  review_record();
   choose_rank();
 }
 
-void Membership::configure(const ServiceConfig& config, WallTime now) {
-  const Readers listed = std::exchange(clients_, config.clients);
-  if (listed && clients_) {
-    for (const DhPublic& client : *listed) {
-      if (std::ranges::count(*clients_, client) == 0) set_revoked(client, true, now);
-    }
-    for (const DhPublic& client : *clients_) {
-      if (std::ranges::count(*listed, client) == 0) set_revoked(client, false, now);
-    }
-  }
-  review_readers();
+void Membership::configure(const ServiceConfig& config) {
+  changed_ |= review_record();
   const Precedence before = std::exchange(precedence_, config.precedence);
   wire::Priority priority = self_.priority;
   priority.preferred = precedence_ != Precedence::kStandby;
-  priority.shared = config.shared;
+  if (std::exchange(asks_to_share_, config.shared) != config.shared)
+    priority.shared = config.shared;
   set_priority(priority);
   // One that has taken over keeps its place when the option goes.
   const bool stays = before == Precedence::kTakeOver && precedence_ == Precedence::kNewcomer;
@@ -75,21 +69,28 @@ void Membership::set_fitness(Fitness fitness) {
 }
 
 const Sibling* Membership::better_listed() const {
-  if (!is_private()) return nullptr;
-  wire::Priority if_well = self_.priority;
-  if_well.fitness = Fitness::kWell;
+  if (!is_private() || !asks_to_share_ || fitness_ == Fitness::kLeaving) return nullptr;
+  const Sibling* best = nullptr;
   for (const auto& [id, sibling] : siblings_) {
-    if (sibling.liveness == Liveness::kAlive && share(sibling.priority, if_well) &&
-        sibling.clients > clients_mark_) {
-      return &sibling;
+    const wire::Priority& its = sibling.priority;
+    if (sibling.liveness == Liveness::kAlive && its.shared &&
+        its.preferred == self_.priority.preferred && its.fitness >= fitness_ &&
+        sibling.clients > clients_mark_ && (best == nullptr || its > best->priority)) {
+      best = &sibling;
     }
   }
-  return nullptr;
+  return best;
 }
 
 void Membership::review_fitness() {
+  const Sibling* better = better_listed();
   wire::Priority priority = self_.priority;
-  priority.fitness = better_listed() != nullptr ? std::min(fitness_, Fitness::kUnwell) : fitness_;
+  priority.fitness = better != nullptr ? Fitness::kUnwell : fitness_;
+  // No fitness is lower than that of one which is unwell too, so it ceases to share with that.
+  // Until that one has come level with it, this would make it the one to serve.
+  priority.shared =
+      asks_to_share_ && (better == nullptr || better->priority.fitness == Fitness::kWell ||
+                         better->priority.rank < priority.rank);
   const bool was_changed = changed_;
   set_priority(priority);
   // Visitors have no other instance to turn to.
@@ -110,33 +111,6 @@ bool Membership::set_stuck(bool stuck) {
   if (std::exchange(stuck_, stuck) == stuck || siblings_.empty()) return false;
   edit();
   return true;
-}
-
-void Membership::set_revoked(const DhPublic& client, bool revoked, WallTime now) {
-  changed_ |= note_revocations(revocations_.set(client, revoked, now));
-}
-
-void Membership::add_revocations(const Revocations::List& stored) {
-  changed_ |= note_revocations(revocations_.merge(stored));
-}
-
-bool Membership::note_revocations(bool changed) {
-  if (!changed) return false;
-  review_readers();
-  for (auto& [id, sibling] : siblings_) sibling.clients.reset();
-  revoked_at_ = ++edition_;
-  return true;
-}
-
-void Membership::review_readers() {
-  const Readers before = std::exchange(readers_, revocations_.without(clients_));
-  if (before == readers_) return;
-  // Nothing in a descriptor shows who can read it, so none with its old entry may stay.
-  edit();
-  clients_mark_ = 0;
-  if (!readers_) return;
-  const Digest digest = hash("instance clients", {wire::encode(*readers_)});
-  clients_mark_ = readers_->size() << 24 | load<std::uint32_t>(digest.bytes) >> 8;
 }
 
 void Membership::edit() {
@@ -201,6 +175,7 @@ bool Membership::learn(const Instance& entry) {
   Sibling& sibling = at->second;
   if (added) {
     sibling.met = ++meetings_;
+    note_host(entry.id);
     std::erase_if(dropped_runs_, [&](const Instance& run) { return run.id == entry.id; });
   }
   if (added || entry.version > sibling.version) {
@@ -229,7 +204,8 @@ bool Membership::merge(const DescriptorContents& shown) {
       learn(entry);
     }
   }
-  note_revocations(revocations_.merge(shown.revocations));
+  record_->merge(shown.revocations, source_of(shown));
+  review_record();
   if (!ranked_) choose_rank();
   ranked_ |= looked_;
   decide();
@@ -243,7 +219,7 @@ bool Membership::merge(const DescriptorContents& shown) {
   const std::vector<Instance> known = contents().instances;
   const bool suffices = known.size() == shown.instances.size() &&
                         std::ranges::all_of(known, is_shown) &&
-                        (!is_private() || revocations_.are_in(shown.revocations));
+                        (!is_private() || revocations().are_in(shown.revocations));
   for (auto& [id, sibling] : siblings_) sibling.unpublished &= !suffices;
   // A publisher that is shown it outbids it by itself.
   changed_ |= !suffices && wants_lookup();
@@ -260,27 +236,33 @@ void Membership::note_listed() {
   dead_runs_.clear();
   ranked_ = true;
   if (!std::exchange(listed_, true)) claimed_at_ = ++edition_;
+  review_grants();
 }
 
 wire::Knock Membership::knock_for(const InstanceId& id) const {
   wire::Knock knock = knock_for(siblings_.at(id).entry);
+  knock.revocations = revocations().page(siblings_.at(id).page);
   if (must_hold_back(siblings_.at(id))) knock.from.points.clear();
   return knock;
 }
 
 wire::Knock Membership::knock_for(const Instance& entry) const {
-  return {.from = self_,
-          .serving = role_ == Role::kServing && listed_,
-          .publishing = may_publish() && !stuck_,
-          .your_version = entry.version,
-          .you_expire = entry.expires.has_value(),
-          .revocations = revocations_.newest(),
-          .clients = clients_mark_};
+  wire::Knock knock{.from = self_,
+                    .serving = role_ == Role::kServing && listed_,
+                    .publishing = may_publish() && !stuck_,
+                    .your_version = entry.version,
+                    .you_expire = entry.expires.has_value(),
+                    .revocations = revocations().page(0),
+                    .clients = clients_mark_};
+  knock.extensions.set(revocations().digest());
+  return knock;
 }
 
 // A copy of a whole machine has its host's id, and must not be taken for its restart.
 void Membership::note_alive(Sibling& sibling) {
   sibling.liveness = Liveness::kAlive;
+  sibling.forgotten = false;
+  note_host(sibling.entry.id);
   const std::uint32_t host = sibling.entry.id.host;
   sibling.has_twin |= host == self_.id.host;
   for (auto& [id, other] : siblings_) {
@@ -292,7 +274,8 @@ void Membership::note_alive(Sibling& sibling) {
 void Membership::take(const wire::Knock& knock) {
   if (knock.from.id == self_.id) return;
   if (knock.you_expire && knock.your_version == self_.version) edit();
-  bool is_news = note_revocations(revocations_.merge(knock.revocations));
+  record_->merge(knock.revocations);
+  bool is_news = review_record();
   // With no points it only announces its sender, which will knock again.
   if (!knock.from.points.empty()) {
     const Instance& entry = knock.from;
@@ -303,10 +286,10 @@ void Membership::take(const wire::Knock& knock) {
     if (entry.version == sibling.version) {
       sibling.serving = knock.serving;
       sibling.publishing = knock.publishing;
-      if (revocations_.are_in(knock.revocations)) sibling.clients = knock.clients;
+      if (has_revocations_of(knock)) sibling.clients = knock.clients;
     }
     if (sibling.entry.expires || knock.your_version != self_.version ||
-        !revocations_.are_in(knock.revocations)) {
+        !has_revocations_of(knock)) {
       sibling.asked = 0;
     }
   }
@@ -315,12 +298,18 @@ void Membership::take(const wire::Knock& knock) {
 
 wire::KnockAnswer Membership::answer(const wire::Knock& knock) const {
   const bool serving = role_ == Role::kServing && listed_;
-  return {.version = self_.version,
-          .priority = self_.priority,
-          .serving = serving,
-          .publishing = serving && !stuck_,
-          .revoked_more = !knock.from.points.empty() && !revocations_.are_in(knock.revocations),
-          .clients = clients_mark_};
+  const bool same = has_revocations_of(knock);
+  wire::KnockAnswer answer{.version = self_.version,
+                           .priority = self_.priority,
+                           .serving = serving,
+                           .publishing = serving && !stuck_,
+                           .revoked_more = !knock.from.points.empty() && !same,
+                           .clients = clients_mark_};
+  // With no list it would serve the client all the same.
+  const bool lasts = record_->mode() == ClientRecord::Mode::kListed && record_->is_stored();
+  const Held held = !same ? Held::kOthers : lasts ? Held::kStored : Held::kInMemory;
+  answer.extensions.set(wire::RevocationsHeld{held});
+  return answer;
 }
 
 void Membership::note_answer(const InstanceId& id, Edition edition,
@@ -337,8 +326,9 @@ void Membership::note_answer(const InstanceId& id, Edition edition,
     if (edition >= revoked_at_ && !answer.revoked_more) sibling.clients = answer.clients;
   }
   sibling.confirmed = std::max(sibling.confirmed, edition);
+  const bool has_all = note_revocations_held(sibling, edition, answer);
   // It may not serve without them.
-  if (!answer.revoked_more) sibling.asked = std::max(sibling.asked, edition);
+  if (has_all && !answer.revoked_more) sibling.asked = std::max(sibling.asked, edition);
   if (&sibling == leader() && !is_leaving(self_.priority)) {
     introduced_ |= answer.serving && edition == edition_ && !self_.points.empty();
     if (!answer.serving) seek_leader_of(sibling);
@@ -446,6 +436,7 @@ void Membership::look() {
 }
 
 void Membership::decide() {
+  review_grants();
   review_fitness();
   join_shared_rank();
   if (is_leaving(self_.priority) || leader() != nullptr) {
@@ -478,14 +469,6 @@ bool Membership::handed_over() const {
   });
 }
 
-std::vector<InstanceId> Membership::unconfirmed() const {
-  std::vector<InstanceId> ids;
-  for (const auto& [id, sibling] : siblings_) {
-    if (sibling.confirmed < revoked_at_) ids.push_back(id);
-  }
-  return ids;
-}
-
 // Before it publishes. One that it will displace must know of it, in case it then dies, and one
 // that it will share with may have more clients.
 bool Membership::must_hear(const Sibling& sibling) const {
@@ -507,7 +490,7 @@ bool Membership::take_change() {
 }
 
 DescriptorContents Membership::contents() const {
-  DescriptorContents contents{{self_}, is_private() ? revocations_.all() : Revocations::List()};
+  DescriptorContents contents{{self_}, is_private() ? revocations().all() : Revocations::List()};
   for (const auto& [id, sibling] : siblings_) contents.instances.push_back(sibling.entry);
   std::ranges::sort(contents.instances, comes_before);
   contents.instances.resize(std::min(contents.instances.size(), kMostInstances));

@@ -3,8 +3,8 @@
 #include <map>
 #include <set>
 
+#include "service/client_record.h"
 #include "service/config.h"
-#include "service/revocations.h"
 
 namespace lh {
 
@@ -45,13 +45,22 @@ class Membership {
     // The last edition that it has answered, or was too busy for, and the last that it answered.
     Edition asked = 0;
     Edition confirmed = 0;
+    // The last at which it had all the revocations, and had them on its disk too.
+    Edition holds = 0;
+    Edition stored = 0;
+    // Of the revocations, for the next knock.
+    std::size_t page = 0;
+    // The operator has said that it is gone for good.
+    bool forgotten = false;
   };
 
-  Membership(const InstanceId& id, const ServiceConfig& config);
+  Membership(const InstanceId& id, const ServiceConfig& config,
+             std::shared_ptr<ClientRecord> record);
 
   // Changes of its own.
-  // A client that is no longer listed is revoked, and one that is newly listed is let in again.
-  void configure(const ServiceConfig& config, WallTime now);
+  void configure(const ServiceConfig& config);
+  // Someone else has changed the record.
+  void follow_record();
   void set_fitness(wire::Fitness fitness);
   // Until its fitness is known, it serves only if it is alone.
   void note_fitness_known();
@@ -59,9 +68,6 @@ class Membership {
   // It serves, and cannot get a descriptor to the directories, so another must do that for it.
   // Returns whether there are others to tell of a change.
   bool set_stuck(bool stuck);
-  void set_revoked(const DhPublic& client, bool revoked, WallTime now);
-  // From its own disk.
-  void add_revocations(const Revocations::List& stored);
   // It was frozen or cut off, so it has missed knocks, and the silences that it found mean nothing.
   // After a long absence, instances that it does not know of may have started.
   void note_absence(bool was_long);
@@ -93,12 +99,13 @@ class Membership {
   // Those that it has taken for its own dead runs. If this host is a clone of a whole disk, one may
   // be the original, and only cut off.
   const std::vector<Instance>& dropped_runs() const { return dropped_runs_; }
-  const Revocations& revocations() const { return revocations_; }
-  bool is_private() const { return clients_.has_value(); }
-  // Its configured clients, but for those that any host has revoked.
+  ClientRecord& record() { return *record_; }
+  const Revocations& revocations() const { return record_->revocations(); }
+  bool is_private() const { return readers_.has_value(); }
+  // Those whom the record admits.
   const Readers& readers() const { return readers_; }
-  // A host that would share with one that lets in more clients counts as unwell, or those would be
-  // turned away by it, and could not read the descriptors that it sealed. Null if there is none.
+  // A host stands by for one that it would share with and that lets in more clients, or those would
+  // be turned away by it, and could not read the descriptors that it sealed. Null if there is none.
   const Sibling* better_listed() const;
   Edition edition() const { return edition_; }
   Edition revoked_at() const { return revoked_at_; }
@@ -114,8 +121,17 @@ class Membership {
   bool introduced() const { return listed_ || introduced_; }
   // For one that is leaving: another serves, or none is left that might.
   bool handed_over() const;
-  // Those that have not answered a knock with all its revocations.
-  std::vector<InstanceId> unconfirmed() const;
+  // Where its revocations are not known to hold: the instances that lack them, and the hosts,
+  // however long gone, that have not stored them.
+  struct Unconfirmed {
+    std::vector<InstanceId> instances;
+    // Only those with none of `instances`.
+    std::vector<std::uint32_t> hosts;
+    bool empty() const { return instances.empty() && hosts.empty(); }
+  };
+  Unconfirmed unconfirmed() const { return unconfirmed_since(revoked_at_); }
+  // Takes the other hosts of which no instance answers to be gone for good.
+  void forget_silent_hosts();
 
   // One that stands by leaves the descriptor to those that serve, unless all are stuck, so that its
   // list of clients, which may be an old one, shuts nobody out.
@@ -125,12 +141,20 @@ class Membership {
   [[nodiscard]] bool take_change();
 
  private:
+  using Held = wire::RevocationsHeld::State;
+
   void edit();
   void set_priority(const wire::Priority& priority);
   void choose_rank();
   void join_shared_rank();
   bool learn(const Instance& entry);
-  bool note_revocations(bool changed);
+  bool review_record();
+  ClientRecord::Source source_of(const DescriptorContents& shown) const;
+  void review_grants();
+  bool has_revocations_of(const wire::Knock& knock) const;
+  bool note_revocations_held(Sibling& sibling, Edition edition, const wire::KnockAnswer& answer);
+  Unconfirmed unconfirmed_since(Edition edition) const;
+  void note_host(const InstanceId& id);
   void review_readers();
   void review_fitness();
   void note_alive(Sibling& sibling);
@@ -146,7 +170,12 @@ class Membership {
   Instance self_;
   Precedence precedence_;
   bool replaces_;
-  Readers clients_;
+  bool asks_to_share_;
+  std::shared_ptr<ClientRecord> record_;
+  // What it last saw of the record.
+  std::uint64_t record_version_ = 0;
+  std::uint64_t grants_made_ = 0;
+  wire::RevocationsDigest digest_;
   Readers readers_;
   wire::ClientsMark clients_mark_ = 0;
   // Of its backends and keys.
@@ -158,14 +187,15 @@ class Membership {
   std::set<InstanceId> dead_runs_;
   std::vector<Instance> dropped_runs_;
   std::uint64_t meetings_ = 0;
-  Revocations revocations_;
 
   Role role_ = Role::kLooking;
   Edition edition_ = 1;
-  // Those at which it last began to look, claimed to serve, and had its revocations change.
+  // Those at which it last began to look, claimed to serve, had its revocations change, and
+  // allowed a client.
   Edition look_at_ = 1;
   Edition claimed_at_ = 1;
   Edition revoked_at_ = 0;
+  Edition granted_at_ = 1;
   bool looked_ = false;
   bool fitness_known_ = false;
   bool ranked_ = false;

@@ -45,38 +45,42 @@ bool Revocations::merge(const List& others) {
   std::ranges::sort(merged, std::greater(),
                     [](const wire::Revocation& one) { return std::pair(one.stamp, one.client); });
   merged.resize(std::min(merged.size(), kMostKept));
-  return std::exchange(list_, merged) != merged;
+  if (std::exchange(list_, merged) == merged) return false;
+  std::copy_n(checksum_of(list_).bytes.begin(), digest_.bytes.size(), digest_.bytes.begin());
+  return true;
 }
 
-bool Revocations::set(const DhPublic& client, bool revoked, WallTime now) {
-  if (has(client) == revoked) return false;
-  // Above all others, so that it is the newest whatever the clocks say.
-  auto stamp = static_cast<std::uint32_t>(now.time_since_epoch() / 1s);
-  if (!list_.empty()) stamp = std::max(stamp, list_.front().stamp + 1);
+wire::Revocation Revocations::next_word(const DhPublic& client, bool revoked,
+                                        std::uint32_t least) const {
+  std::uint64_t stamp = std::max<std::uint64_t>(least, stamp_of(client) + std::uint64_t{1});
   if ((stamp % 2 == 1) != revoked) ++stamp;
-  return merge({{name_of(client), stamp}});
+  return {name_of(client), static_cast<std::uint32_t>(std::min<std::uint64_t>(stamp, UINT32_MAX))};
 }
 
-bool Revocations::has(const DhPublic& client) const {
-  if (list_.empty()) return false;
+Revocations::List Revocations::about(const DhPublic& client) const {
+  if (list_.empty()) return {};
   const auto held = std::ranges::find(list_, name_of(client), &wire::Revocation::client);
-  return held != list_.end() && held->stamp % 2 == 1;
+  return held != list_.end() ? List{*held} : List();
 }
 
-Readers Revocations::without(Readers clients) const {
-  if (clients) std::erase_if(*clients, [this](const DhPublic& client) { return has(client); });
-  return clients;
+std::uint32_t Revocations::stamp_of(const DhPublic& client) const {
+  const List word = about(client);
+  return word.empty() ? 0 : word.front().stamp;
 }
 
-Revocations::List Revocations::newest() const {
-  List some = list_;
-  some.resize(std::min(some.size(), wire::kRevocationsInKnock));
-  return some;
+std::size_t Revocations::pages() const {
+  return list_.empty() ? 1 : (list_.size() - 1) / wire::kRevocationsInKnock + 1;
+}
+
+Revocations::List Revocations::page(std::size_t number) const {
+  const auto rest = std::span(list_).subspan(number % pages() * wire::kRevocationsInKnock);
+  const auto some = rest.first(std::min(rest.size(), wire::kRevocationsInKnock));
+  return {some.begin(), some.end()};
 }
 
 bool Revocations::are_in(const List& others) const {
   return std::ranges::all_of(
-      newest(), [&](const wire::Revocation& one) { return std::ranges::count(others, one) > 0; });
+      page(0), [&](const wire::Revocation& one) { return std::ranges::count(others, one) > 0; });
 }
 
 Revocations::List load_revocations(const Path& file) {

@@ -1,7 +1,5 @@
 #include "service/service.h"
 
-#include <nlohmann/json.hpp>
-
 #include "base/log.h"
 #include "directory/instances.h"
 #include "service/other_hosts.h"
@@ -40,26 +38,19 @@ InstanceId new_instance(const HostCommons& commons, const ServiceKey& service) {
           static_cast<std::uint32_t>(commons.origin.random()())};
 }
 
-std::string in_hex(const InstanceId& id) { return to_hex(wire::encode(id)); }
-
-Json describe(const InstanceId& id, const wire::Priority& priority, bool serving, bool silent) {
-  constexpr std::array kStates{"leaving", "unwell", "well"};
-  return {{"instance", in_hex(id)},
-          {"self", false},
-          {"serving", serving},
-          {"shared", priority.shared},
-          {"standby", !priority.preferred},
-          {"state", silent ? "silent" : kStates.at(static_cast<std::size_t>(priority.fitness))}};
-}
-
 }  // namespace
 
+WallTime network_time(Origin& origin) {
+  const RosterView& roster = origin.roster();
+  return roster.time_confirmed() ? roster.now() : origin.loop().wall();
+}
+
 Service::Service(HostCommons& commons, const Identity& identity, const ServiceConfig& config,
-                 const Revocations::List& revoked)
+                 std::shared_ptr<ClientRecord> clients)
     : commons_(commons),
       origin_(commons.origin),
       identity_(identity),
-      membership_(new_instance(commons, identity.key()), config),
+      membership_(new_instance(commons, identity.key()), config, std::move(clients)),
       siblings_(origin_, upkeep_.publishers.rings(), couriers_, upkeep_.watch, identity_,
                 membership_),
       sessions_(origin_.loop(), origin_.workers(), origin_.random(), commons.sessions),
@@ -67,8 +58,6 @@ Service::Service(HostCommons& commons, const Identity& identity, const ServiceCo
       network_(origin_, colour_of(identity.key())),
       points_(point_context(), most_points(config.clients)),
       publisher_(upkeep_.publishers, publishing()) {
-  membership_.add_revocations(revoked);
-  revoked_ = revoked;
   admitted_ = membership_.readers();
   sessions_.set_clients(admitted_);
   siblings_.on_change = [this] { follow_membership(); };
@@ -125,7 +114,7 @@ Publisher::Options Service::publishing() {
 
 void Service::configure(const Identity& identity, const ServiceConfig& config) {
   identity_ = identity;
-  membership_.configure(config, network_time());
+  membership_.configure(config);
   sessions_.set_ports(retirement() ? Ports() : config.ports, address_);
   // Each instance has its own replay memory, so a copy of early data could reach two backends.
   if (reception_.set_early_data(config.early_data && !config.shared)) {
@@ -137,8 +126,8 @@ void Service::configure(const Identity& identity, const ServiceConfig& config) {
   follow_role();
 }
 
-void Service::set_revoked(const DhPublic& client, bool revoked) {
-  membership_.set_revoked(client, revoked, network_time());
+void Service::follow_clients() {
+  membership_.follow_record();
   follow_role();
   siblings_.review_soon();
 }
@@ -202,10 +191,9 @@ void Service::follow_membership() {
   gate_.review();
   const Membership::Sibling* leader = membership_.leader();
   if (leader != nullptr && leader->confirmed == membership_.edition()) points_.note_published();
-  if (revoked_ != membership_.revocations().all()) {
-    revoked_ = membership_.revocations().all();
-    on_revocations();
-  }
+  ClientRecord& clients = membership_.record();
+  if (origin_.roster().time_confirmed()) clients.correct_time(network_time());
+  if (std::exchange(clients_version_, clients.version()) != clients.version()) on_clients();
   check_reachable();
 }
 
@@ -328,14 +316,6 @@ void Service::was_absent(bool for_long) {
   siblings_.review_soon();
 }
 
-void Service::await_revocations(std::function<void(std::vector<std::string>)> done) {
-  siblings_.await_confirmations([done = std::move(done)](const std::vector<InstanceId>& ids) {
-    std::vector<std::string> names(ids.size());
-    std::ranges::transform(ids, names.begin(), in_hex);
-    done(std::move(names));
-  });
-}
-
 void Service::wake() {
   points_.wake();
   if (seat_points_) seat_points_->wake();
@@ -421,97 +401,9 @@ std::optional<std::string> Service::trouble() const {
          (published.trouble.empty() ? "" : ": " + published.trouble);
 }
 
-WallTime Service::network_time() const {
-  const RosterView& roster = origin_.roster();
-  return roster.time_confirmed() ? roster.now() : origin_.loop().wall();
-}
-
 std::optional<std::string> Service::warning() const {
   const SigningKeys* keys = identity_.signing_keys();
   return keys != nullptr ? keys->warning(network_time()) : std::nullopt;
-}
-
-Json Service::health() {
-  const auto why = trouble();
-  Json health;
-  health["address"] = address_;
-  health["reachable"] = !why && !retirement();
-  if (siblings_.superseded()) health["superseded"] = true;
-  health["retired"] = retirement().has_value();
-  health["ports_down"] = sessions_.ports_down();
-  if (const auto ailment = sessions_.ailment(); ailment && !shut_) health["unwell"] = *ailment;
-  if (!sessions_.is_health_known()) health["checking"] = true;
-  if (const auto notice = warning()) health["warning"] = *notice;
-  if (const auto* other = membership_.better_listed();
-      other && !shut_ && !health.contains("unwell")) {
-    health["unwell"] = fmt::format(
-        "instance {} lets in clients that this host does not, so it shares no visits; run 'service "
-        "allow' for each of them here too",
-        in_hex(other->entry.id));
-  }
-  const Publisher::Status published = publisher_.status();
-  const Membership::Sibling* leader = membership_.leader();
-  const bool is_replaced = leader != nullptr && leader->entry.id.host == instance().host;
-  const bool waiting_its_turn = (is_replaced || !membership_.self().priority.preferred) &&
-                                standing_by() && settled() && !cut_off_;
-  if (!waiting_its_turn && (why || !(published.trouble.empty() || published.under_way))) {
-    health["trouble"] = why.value_or(published.trouble);
-  } else if (reception_.overloaded()) {
-    health["trouble"] = "it is overloaded, and visitors are being told that it is busy";
-  }
-  return health;
-}
-
-Json Service::instances() const {
-  Json all = Json::array({describe(instance(), membership_.self().priority, serving(), false)});
-  all.front()["self"] = true;
-  for (const auto& [id, sibling] : membership_.siblings()) {
-    all.push_back(describe(id, sibling.priority, sibling.serving,
-                           sibling.liveness == Membership::Liveness::kSilent));
-  }
-  return all;
-}
-
-Json Service::status() {
-  const Publisher::Status published = publisher_.status();
-  Json status{{"address", address_},
-              {"reachable", false},
-              {"standing_by", standing_by()},
-              {"shared", membership_.self().priority.shared},
-              {"instance", in_hex(instance())},
-              {"instances", instances()},
-              {"period", published.period ? Json(*published.period) : Json()},
-              {"revision", published.revision},
-              {"acknowledged_by", Json::array()},
-              {"acknowledgements", Json::array()},
-              {"introduction_points", Json::array()},
-              {"seat_points", Json::array()},
-              {"sessions", sessions_.size()},
-              {"joined", reception_.counts().joined},
-              {"resumed", reception_.counts().resumed},
-              {"refused", reception_.counts().refused},
-              {"busy", reception_.counts().busy}};
-  for (const NodeId& id : published.acknowledged_by) {
-    status["acknowledged_by"].push_back(to_hex(id.bytes));
-  }
-  for (const Acknowledgement& each : publisher_.acknowledgements()) {
-    status["acknowledgements"].push_back(each.json());
-  }
-  for (const ListedPoint& point : standing_by() ? std::vector<ListedPoint>() : points_.listed()) {
-    if (points_.working({point}) == 0) continue;
-    status["introduction_points"].push_back(to_hex(point.relay.bytes));
-  }
-  for (const NodeId& seat : seat_points_ ? seat_points_->working() : std::vector<NodeId>()) {
-    status["seat_points"].push_back(to_hex(seat.bytes));
-  }
-  if (const SigningKeys* keys = identity_.signing_keys()) {
-    status["signing_keys_expire"] = keys->end().time_since_epoch() / 1s;
-  }
-  status["generation"] = identity_.terms().generation.number;
-  if (retirement() && retirement()->moved_to)
-    status["moved_to"] = format_address(*retirement()->moved_to);
-  status.update(health());
-  return status;
 }
 
 }  // namespace lh

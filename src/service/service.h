@@ -48,18 +48,29 @@ struct HostCommons {
   Secret host_id;
 };
 
+// The machine's, until the network has confirmed its own.
+WallTime network_time(Origin& origin);
+
+// How far a service's revocations are known to hold.
+struct RevocationReach {
+  // The other instances and hosts that have not confirmed them, as `status` names them.
+  std::vector<std::string> unconfirmed;
+  // Unless a directory has answered, there may be more.
+  bool has_looked = false;
+};
+
 // One address: its points, descriptor and sessions. Destroying it resets its streams.
 class Service {
  public:
   Service(HostCommons& commons, const Identity& identity, const ServiceConfig& config,
-          const Revocations::List& revoked = {});
+          std::shared_ptr<ClientRecord> clients);
 
   const ServiceKey& key() const { return identity_.key(); }
   const Identity& identity() const { return identity_; }
   // For the same key and terms. Only the streams of clients that are no longer allowed are touched.
   void configure(const Identity& identity, const ServiceConfig& config);
-  // For every host of the service, whatever its own list says.
-  void set_revoked(const DhPublic& client, bool revoked);
+  // Its keeper has changed the record of clients.
+  void follow_clients();
   void renew_points() { points_.renew(); }
   // Tells its points that it is ending.
   void withdraw() { points_.withdraw(); }
@@ -79,8 +90,8 @@ class Service {
   void wake();
   // The host has been frozen or cut off, so another may have taken over.
   void was_absent(bool for_long);
-  // Gives `done` the other instances that have not confirmed its revocations, within 10 s.
-  void await_revocations(std::function<void(std::vector<std::string> unconfirmed)> done);
+  // Calls `done` within 10 s. With `forget_silent`, it first forgets the hosts that do not answer.
+  void await_revocations(bool forget_silent, std::function<void(const RevocationReach&)> done);
   // `done` gets nothing if the new revision is not acknowledged in time.
   void publish(std::function<void(std::optional<Acknowledgement>)> done);
   // Why it has no descriptor to publish, if it has none.
@@ -93,8 +104,7 @@ class Service {
   void abort() { sessions_.abort(); }
   std::size_t sessions() const { return sessions_.size(); }
   bool has_visitors() const { return sessions() > 0 || reception_.joining(); }
-  // The machine's, until the network has confirmed its own.
-  WallTime network_time() const;
+  WallTime network_time() const { return lh::network_time(origin_); }
 
   // Why a visit would not reach it now. Nothing if one would.
   std::optional<std::string> trouble() const;
@@ -106,8 +116,8 @@ class Service {
 
   // Once, when a visit would first work.
   Callback<> on_reachable;
-  // The membership's revocations have changed. The handler may call `configure`.
-  Callback<> on_revocations;
+  // It has changed the record of clients. The handler may call `follow_clients`.
+  Callback<> on_clients;
 
  private:
   const std::optional<wire::Retirement>& retirement() const { return identity_.terms().retirement; }
@@ -142,8 +152,8 @@ class Service {
   // As its sessions and points last had them.
   Readers admitted_;
   Membership::Edition admitted_at_ = 0;
-  // As `on_revocations` last gave them.
-  Revocations::List revoked_;
+  // At the last `on_clients`.
+  std::uint64_t clients_version_ = 0;
   Membership membership_;
   SeatCouriers couriers_{origin_.loop(), [this] { return origin_.courier(colour_of(key())); }};
   Siblings siblings_;

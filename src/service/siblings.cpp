@@ -28,6 +28,8 @@ constexpr Duration kLease = 6s;
 constexpr Duration kLeaseKept = 60s;
 // Time to publish a revocation, and then for every lease to run out.
 constexpr Duration kLongestConfirmation = 4s + kLease;
+// For an instance that has a revocation to write it.
+constexpr Duration kStoreGap = 100ms;
 // They span a minute. A host that is cut off for longer notices that, and looks for itself.
 constexpr int kKnocksAtOriginal = 6;
 // Time for an instance that has announced itself to publish, and to knock again.
@@ -112,7 +114,7 @@ void Siblings::review() {
   const auto& siblings = membership_.siblings();
   std::erase_if(contacts_, [&](const auto& held) { return !siblings.contains(held.first); });
   renew_lease();
-  if (!membership_.wants_lookup() && !lease_wants_lookup_) {
+  if (!membership_.wants_lookup() && !is_lookup_needed()) {
     lookup_timer_.stop();
     lookup_turn_.reset();
     lookup_.reset();
@@ -130,10 +132,12 @@ void Siblings::review() {
   }
   seek_original();
   answer_waiters();
+  seek_confirmations();
 
-  Time wake = waiters_.empty() ? Time::max() : waiters_.front().deadline;
+  Time wake = waiters_.empty() ? Time::max() : now() + kStoreGap;
   if (!online()) {
-    if (started_ && (membership_.wants_lookup() || !siblings.empty())) wake = now() + kRetryGap;
+    if (started_ && (membership_.wants_lookup() || !siblings.empty()))
+      wake = std::min(wake, now() + kRetryGap);
   } else if (const auto next = watcher_ ? std::nullopt : next_watch(); next) {
     if (next->first > now()) {
       wake = std::min(wake, next->first);
@@ -218,10 +222,12 @@ void Siblings::look_up() {
       lookup_timer_.running() || !membership_.wants_lookup() ? review_soon() : end_lookup(true);
     };
     lookup_->on_done = [this](const LookupResult& result) {
-      const bool learned = hinted_ || result.outcome == LookupResult::Outcome::kNotFound ||
-                           result.outcome == LookupResult::Outcome::kFound;
-      // A first hint may be old, so only a whole lookup renews the lease.
-      if (learned) looked_ = lookup_began_;
+      const bool has_quorum = result.outcome == LookupResult::Outcome::kNotFound ||
+                              result.outcome == LookupResult::Outcome::kFound;
+      const bool learned = has_quorum || hinted_;
+      if (learned) learned_ = lookup_began_;
+      // One seat can give an old hint, so only a quorum for the present period renews the lease.
+      if (has_quorum && !result.later_unknown) looked_ = lookup_began_;
       end_lookup(learned);
     };
   });
@@ -238,6 +244,8 @@ void Siblings::end_lookup(bool learned) {
   const bool too_blind = !alone && !learned && membership_.is_private();
   if (too_soon || too_blind) return lookup_timer_.start(kRetryGap, [this] { review(); });
   membership_.note_looked(lookup_edition_, learned);
+  if (looked_ != lookup_began_ && is_lookup_needed())
+    lookup_timer_.start(kRetryGap, [this] { review(); });
   review_soon();
 }
 
@@ -401,19 +409,35 @@ std::optional<Bytes> Siblings::answer_knock(PointKey& point, ByteSpan sealed) {
   return std::nullopt;
 }
 
-void Siblings::await_confirmations(std::function<void(std::vector<InstanceId>)> done) {
-  waiters_.push_back({now() + kLongestConfirmation, std::move(done)});
+void Siblings::await_confirmations(std::function<void(bool)> done) {
+  waiters_.push_back({now(), std::move(done)});
   review_soon();
 }
 
-void Siblings::answer_waiters() {
+// Apart from the membership's own need. A host may have started while this one was out of touch.
+bool Siblings::is_lookup_needed() const {
+  return lease_wants_lookup_ || (!waiters_.empty() && learned_ < waiters_.back().began);
+}
+
+void Siblings::seek_confirmations() {
   if (waiters_.empty()) return;
-  const std::vector<InstanceId> missing = membership_.unconfirmed();
-  // A host that has just started has yet to learn of the others.
-  const bool is_expected = membership_.wants_lookup() || !missing.empty();
-  while (!waiters_.empty() && (!is_expected || waiters_.front().deadline <= now())) {
-    origin_.loop().defer([done = std::move(waiters_.front().done), missing] { done(missing); });
+  for (const InstanceId& id : membership_.unconfirmed().instances) {
+    const bool silent = membership_.siblings().at(id).liveness == Liveness::kSilent;
+    const Contact& contact = contacts_.at(id);
+    if (!contact.turn && contact.checked + (contact.unanswered ? kRetryGap : kStoreGap) <= now())
+      check(id, silent ? Kind::kOnce : Kind::kUrgent);
+  }
+}
+
+void Siblings::answer_waiters() {
+  while (!waiters_.empty()) {
+    const Time began = waiters_.front().began;
+    const bool is_due = began + kLongestConfirmation <= now();
+    const bool has_looked = learned_ >= began || (is_due && hinted_ && lookup_began_ >= began);
+    if (!is_due && !(has_looked && membership_.unconfirmed().empty())) return;
+    const auto done = std::move(waiters_.front().done);
     waiters_.erase(waiters_.begin());
+    done(has_looked);
   }
 }
 

@@ -39,9 +39,9 @@ class Siblings {
   // Whether it has every revocation that was made over a few seconds ago, on any host: each other
   // instance has answered a knock since then, or else the directories have. Asking renews that.
   bool holds_lease();
-  // Calls `done` with those that have not confirmed its revocations, once all have or their leases
-  // have run out.
-  void await_confirmations(std::function<void(std::vector<InstanceId>)> done);
+  // Looks for instances that it does not know of, and calls `done` once the membership has none
+  // unconfirmed, or their leases have run out. It gets whether a directory answered.
+  void await_confirmations(std::function<void(bool has_looked)> done);
 
   // The membership may have changed.
   Callback<> on_change;
@@ -64,8 +64,8 @@ class Siblings {
     std::unique_ptr<SiblingCheck> check;
   };
   struct Waiter {
-    Time deadline;
-    std::function<void(std::vector<InstanceId>)> done;
+    Time began;
+    std::function<void(bool)> done;
   };
 
   Time now() const { return origin_.loop().now(); }
@@ -85,6 +85,8 @@ class Siblings {
   void watch(bool hurried);
   void seek_original();
   void note_heard(const InstanceId& id);
+  bool is_lookup_needed() const;
+  void seek_confirmations();
   void answer_waiters();
 
   Origin& origin_;
@@ -104,8 +106,9 @@ class Siblings {
   std::unique_ptr<Lookup> lookup_;
   Membership::Edition lookup_edition_ = 0;
   bool hinted_ = false;
-  // When this lookup began, and the last that learned something.
+  // When this lookup began, the last that learned something, and the last that had a quorum.
   Time lookup_began_{};
+  Time learned_ = Time::min();
   Time looked_ = Time::min();
   Time lease_asked_ = Time::min();
   bool lease_wants_lookup_ = false;

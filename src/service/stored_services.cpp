@@ -5,6 +5,7 @@
 #include <future>
 
 #include "base/error.h"
+#include "directory/any_key.h"
 #include "wire/codec.h"
 
 namespace lh {
@@ -18,10 +19,9 @@ void read_clients(const Path& state, StoredServices& services) {
   for (StoredService& one : services) {
     if (one.config.key) continue;
     one.guests = load_guests(service_file(state, one.config.name, ".clients"));
-    if (!one.config.clients) continue;
+    if (!one.config.clients || admits_any_key(one.config.clients)) continue;
     one.revoked = load_revocations(service_file(state, one.config.name, ".revoked"));
-    const auto listed = read_file(listed_clients_file(state, one.config.name));
-    one.listed = listed ? wire::decode<std::vector<DhPublic>>(*listed) : std::nullopt;
+    one.decisions = load_decisions(decisions_file(state, one.config.name));
   }
 }
 
@@ -46,7 +46,11 @@ void store_keys(const Path& state, StoredServices& services) {
   const auto write_part = [&](std::size_t first) {
     for (std::size_t i = first; i < services.size(); i += writers) {
       StoredService& one = services[i];
-      if (!one.identity) one.identity = Identity::create(state, one.config);
+      if (!one.identity) {
+        one.identity = Identity::create(state, one.config);
+        // Any that is left is of another address.
+        remove_file(decisions_file(state, one.config.name));
+      }
       if (!one.config.key) one.identity->note_address(state, one.config.name);
     }
   };
@@ -58,7 +62,7 @@ void store_keys(const Path& state, StoredServices& services) {
   read_clients(state, services);
 }
 
-Path listed_clients_file(const Path& state, const std::string& name) {
+Path decisions_file(const Path& state, const std::string& name) {
   return state / (name + ".listed");
 }
 

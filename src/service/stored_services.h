@@ -1,8 +1,8 @@
 #pragma once
 
+#include "service/client_record.h"
 #include "service/guest_list.h"
 #include "service/identity.h"
-#include "service/revocations.h"
 
 // The files of a host's services. This touches nothing else, so it may run on the disk's thread.
 namespace lh {
@@ -17,8 +17,7 @@ struct StoredService {
   // Nothing if it has no list.
   std::optional<GuestList> guests;
   Revocations::List revoked;
-  // Its `clients` setting as it was last applied, if that is known.
-  Readers listed;
+  ClientDecisions decisions;
 };
 using StoredServices = std::vector<StoredService>;
 
@@ -28,8 +27,9 @@ void read_keys_and_clients(const Path& state, std::chrono::seconds period_length
 // Makes the missing keys, notes the addresses, and then reads the lists of clients again.
 void store_keys(const Path& state, StoredServices& services);
 
-// Holds StoredService::listed. It is outside `keys/`, since it is not to be copied to other hosts.
-Path listed_clients_file(const Path& state, const std::string& name);
+// It is outside `keys/`, since it tells of this host's own lists: a host that got a copy would take
+// each difference from its own for the operator's word.
+Path decisions_file(const Path& state, const std::string& name);
 
 // From STATE/host-id, which is made if it is missing. If the disk refuses, it is one that lasts for
 // this run only.

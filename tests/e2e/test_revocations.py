@@ -1,6 +1,7 @@
 """Revocations outlast the hosts that made them, and lists that differ shut no client out."""
 
 import json
+import os
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -9,6 +10,8 @@ import pytest
 from harness import Host, echo, eventually, read_exactly, run
 from harness.replicas import Origin, Replicas, service_of, serving, visit
 from harness.valves import Valve
+from test_guide_developer import Control, empty_host
+from test_replace import in_place
 
 
 @pytest.fixture
@@ -20,8 +23,8 @@ def key_of(site, state):
     return run("client", "key", site.address, "--state", state).stdout.strip()
 
 
-def change(host, verb, *words):
-    run("service", verb, "default", *words, "--state", host.state)
+def change(host, verb, *words, status=0):
+    return run("service", verb, "default", *words, "--state", host.state, status=status)
 
 
 def test_a_host_that_lacks_a_client_shares_only_once_it_has_it(site, client):
@@ -50,7 +53,7 @@ def test_a_host_that_was_off_learns_many_revocations_from_a_lone_hosts_descripto
     shutil.copy(first.state / "keys/default.clients", second.state / "keys")
     eventually(lambda: len(service_of(first)["instances"]) == 1)
     for number in range(len(states)):
-        change(first, "revoke", f"client{number}")
+        change(first, "revoke", f"client{number}", "--forget-silent")
     run("publish", "--state", first.state)
     first.stop()
     second.start()
@@ -71,7 +74,7 @@ def test_a_host_whose_line_stalled_takes_no_byte_from_a_client_revoked_meanwhile
     change(other, "allow", "alice", key)
     eventually(lambda: serving(other) == 2 and serving(stalled) == 2)
     valve.hold()
-    change(other, "revoke", "alice")
+    change(other, "revoke", "alice", status=1)
     run("publish", "--state", other.state)
     other.kill()
     before = site.origins["b"].paths.total()
@@ -119,3 +122,54 @@ def test_the_clients_setting_counts_the_same_at_a_start_as_at_a_reload(lab, netw
     assert lab.own(Host(lab.folder("next"), [*words, "--replace"], state=host.state)).address
     with pytest.raises(ConnectionResetError):
         stream.recv(1)
+
+
+def test_revoke_fails_until_a_host_that_it_once_met_has_confirmed(lab, site, client):
+    valve = Valve(lab)
+    first = site.start("a", "--private", *valve.flags)
+    assert first.address
+    second = site.start("b", "--private")
+    eventually(lambda: service_of(second)["standing_by"])
+    eventually(lambda: len(service_of(first)["instances"]) == 2)
+    for host in first, second:
+        change(host, "allow", "alice", key_of(site, client.state))
+    away = service_of(second)["instance"][:8]
+    second.stop()
+    eventually(lambda: len(service_of(first)["instances"]) == 1)
+    first.kill()
+    first.start()
+    assert first.address
+    answer = json.loads(change(first, "revoke", "alice", "--json", status=1).stdout)
+    assert (answer["error"], answer["revoked"]) == ("unconfirmed", "alice")
+    assert [each[:8] for each in answer["unconfirmed"]] == [away]
+    valve.hold()
+    assert "no directory" in change(first, "revoke", "alice", "--forget-silent", status=1).stderr
+    valve.release()
+    first.kill()
+    first.start()
+    assert first.address
+    second.start()
+    eventually(lambda: service_of(second)["standing_by"])
+    change(first, "revoke", "alice")
+    assert "alice" not in (second.state / "keys/default.clients").read_text()
+
+
+def test_a_restart_hands_over_the_clients_that_a_service_with_a_given_key_has_now(
+    lab, network, client
+):
+    host, page = empty_host(lab, network), Origin(lab, "a").backend
+    add = {"name": "default", "ports": {"80": page.target}, "private": True, "shared": True}
+    add["key"] = os.urandom(32).hex()
+    other = empty_host(lab, network)
+    for each in host, other:
+        address = Control(each).ask(command="add", **add)["address"]
+    key = run("client", "key", address, "--state", client.state).stdout.strip()
+    for each in host, other:
+        change(each, "allow", "alice", key)
+    eventually(lambda: serving(host) == 2 and serving(other) == 2)
+    change(other, "revoke", "alice")
+    change(other, "allow", "alice", key)
+    words = ["serve", "--network", network.file, "--empty", "--replace"]
+    successor = lab.own(Host(lab.folder("next"), words, state=host.state))
+    in_place(successor)
+    assert "clients" not in service_of(successor)

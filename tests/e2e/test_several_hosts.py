@@ -200,7 +200,8 @@ def test_revoke_reaches_every_host_and_names_one_that_does_not_answer(lab, site,
 
     away = service_of(hosts[2])["instance"]
     hosts[2].pause()
-    assert f"instance {away} has not answered" in change(hosts[0], "revoke", "bob")
+    failed = run("service", "revoke", "default", "bob", "--state", hosts[0].state, status=1)
+    assert f"instance {away} has not answered" in failed.stderr
     hosts[2].resume()
     eventually(lambda: "clients" not in service_of(hosts[2]))
 

@@ -55,8 +55,10 @@ struct Node {
 };
 
 struct Service {
-  explicit Service(const Node& node, const lh_listen_options& options = {}) {
+  explicit Service(const Node& node, const lh_listen_options& options = {},
+                   std::initializer_list<const char*> allowed = {}) {
     must(lh_listen(node.handle, kPort, &options, &handle));
+    for (const char* key : allowed) must(lh_listener_allow(handle, key));
     lh_text text;
     must(lh_listener_address(handle, &text));
     address = text.text;

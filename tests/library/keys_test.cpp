@@ -67,5 +67,17 @@ TEST(Keys, APrivateServiceKeepsItsAddressAndItsList) {
   EXPECT_EQ(ending_of(stream), LH_RESET);
 }
 
+TEST(Keys, ARevokedKeysWaitingStreamIsNeverAccepted) {
+  const Node host;
+  const Node visitor;
+  const std::array<Key, 2> keys;
+  const Service service(host, {.admit = LH_ADMIT_ALLOWED},
+                        {keys[0].shown.text, keys[1].shown.text});
+  for (const Key& key : keys)
+    must(lh_stream_ready(visitor.dial(service.address, {.secret_key = key.secret.text}), 0));
+  must(lh_listener_revoke(service.handle, keys[0].shown.text));
+  EXPECT_EQ(key_of(service.accept()), keys[1].shown.text);
+}
+
 }  // namespace
 }  // namespace app

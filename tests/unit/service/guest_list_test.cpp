@@ -70,14 +70,14 @@ TEST_F(GuestListFile, OneThatCannotBeWrittenIsNoTroubleOnceItAgrees) {
   kept.allow("carol", DhKey::generate().public_key(), note);
   scheduler.advance(5s);
   EXPECT_TRUE(outcome);
-  EXPECT_FALSE(kept.trouble());
+  EXPECT_FALSE(kept.failure());
 
   kept.revoke("checksum", note);
   scheduler.advance(5s);
-  EXPECT_TRUE(kept.trouble());
+  EXPECT_TRUE(kept.failure());
   kept.adopt(load("alice = \"" + format_client_key(guests.at("alice")) + "\"\n").value());
   scheduler.advance(5s);
-  EXPECT_FALSE(kept.trouble());
+  EXPECT_FALSE(kept.failure());
 }
 
 }  // namespace

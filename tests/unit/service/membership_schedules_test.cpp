@@ -7,7 +7,7 @@
 #include <set>
 
 #include "directory/instances.h"
-#include "service/membership.h"
+#include "records.h"
 #include "support/setting.h"
 
 namespace lh {
@@ -94,8 +94,9 @@ class Schedule {
     tell(number, fmt::format("starts as {}, shared {}", static_cast<int>(config.precedence),
                              config.shared));
     host = {.stored = host.stored};
-    host.run.emplace(InstanceId{number, ++serial_}, config);
-    host.run->add_revocations(host.stored);
+    const auto record = record_for(config);
+    record->merge(host.stored);
+    host.run.emplace(InstanceId{number, ++serial_}, config, record);
     host.run->note_fitness_known();
     renew_points(host);
   }
@@ -121,7 +122,7 @@ class Schedule {
         return host.run->set_fitness(dice_.below(2) == 0 ? Fitness::kWell : Fitness::kUnwell);
       case 2:
         revoked_.push_back(dice_.draw<DhPublic>());
-        return host.run->set_revoked(revoked_.back(), true, now_);
+        return set_revoked(*host.run, revoked_.back(), true, now_);
       case 3:
         if (dice_.below(4) == 0) host.run->set_fitness(Fitness::kLeaving);
         return;
@@ -129,7 +130,7 @@ class Schedule {
         if (dice_.below(2) == 0) host.run.reset();
         return;
       case 5:
-        return host.run->configure(draw_config(), now_);
+        return reload(*host.run, draw_config(), now_);
       case 6:
         host.cut_off = true;
         return;

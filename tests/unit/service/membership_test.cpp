@@ -7,6 +7,7 @@
 #include <set>
 
 #include "directory/instances.h"
+#include "records.h"
 
 namespace lh {
 namespace {
@@ -29,7 +30,8 @@ class MembershipTest : public testing::Test {
  protected:
   Membership& add(const ServiceConfig& config, std::optional<std::uint32_t> host = std::nullopt) {
     ++started;
-    Membership& added = all.emplace_back(InstanceId{host.value_or(started), started}, config);
+    Membership& added =
+        all.emplace_back(InstanceId{host.value_or(started), started}, config, record_for(config));
     added.note_fitness_known();
     added.set_points({{.token = {{static_cast<std::uint8_t>(started)}}}});
     return added;
@@ -274,7 +276,7 @@ TEST_F(MembershipTest, AnUnwellHostYieldsOnlyToOneThatIsWell) {
 
 TEST_F(MembershipTest, OneWhoseFitnessIsUnknownDisplacesNobody) {
   start(kPlain);
-  Membership& second = all.emplace_back(InstanceId{2, 2}, kTakeOver);
+  Membership& second = all.emplace_back(InstanceId{2, 2}, kTakeOver, record_for(kTakeOver));
   second.set_points({{}});
   settle();
   EXPECT_EQ(roles(), "SL");
@@ -316,7 +318,7 @@ TEST_F(MembershipTest, AReloadChangesWhoServes) {
        {std::tuple(&second, kPlain, "S-"), std::tuple(&second, kTakeOver, "-S"),
         std::tuple(&second, kPlain, "-S"), std::tuple(&second, kShared, "-S"),
         std::tuple(&first, kShared, "SS"), std::tuple(&first, kStandby, "-S")}) {
-    host->configure(config, now);
+    reload(*host, config, now);
     settle();
     EXPECT_EQ(roles(), expected);
   }
@@ -328,20 +330,62 @@ TEST_F(MembershipTest, ARevocationReachesAllAndNamesThoseThatItHasNot) {
   Membership& second = start(kStandby);
   Membership& away = start(kStandby);
   silent.insert(&away);
-  second.set_revoked(client, true, now);
-  EXPECT_EQ(second.unconfirmed().size(), 2U);
+  set_revoked(second, client, true, now);
+  EXPECT_EQ(second.unconfirmed().instances.size(), 2U);
   settle();
   EXPECT_TRUE(first.revocations().has(client));
-  EXPECT_EQ(second.unconfirmed(), std::vector{away.self().id});
+  EXPECT_EQ(second.unconfirmed().instances, std::vector{away.self().id});
 
   // Only the descriptor is left to tell the third.
   silent = {&first, &second};
   watch(away, first);
   while (away.role() != Role::kServing) watch(away, second);
   EXPECT_TRUE(away.revocations().has(client));
-  away.set_revoked(client, false, now - 1h);
+  set_revoked(away, client, false, now - 1h);
   EXPECT_FALSE(away.merge(descriptor));
   EXPECT_FALSE(away.revocations().has(client));
+}
+
+TEST_F(MembershipTest, AHostThatIsLongGoneIsUnconfirmedUntilItIsForgotten) {
+  Membership& first = start(kPlain);
+  const Membership& gone = start(kStandby);
+  silent.insert(&gone);
+  watch(first, gone);
+  first.drop_expired(now + 1h);
+  set_revoked(first, {{1}}, true, now);
+  EXPECT_EQ(first.unconfirmed().hosts, std::vector{gone.self().id.host});
+  first.forget_silent_hosts();
+  EXPECT_TRUE(first.unconfirmed().empty());
+}
+
+TEST_F(MembershipTest, AHostThatIsOpenToAllConfirmsNoRevocation) {
+  Membership& first = start(kPlain);
+  const Membership& open = start({});
+  set_revoked(first, {{1}}, true, now);
+  settle();
+  EXPECT_EQ(first.unconfirmed().instances, std::vector{open.self().id});
+}
+
+TEST_F(MembershipTest, KnocksCarryMoreRevocationsThanFitInOne) {
+  const Membership& first = start(kPlain);
+  Membership& second = start(kStandby);
+  for (std::uint8_t client = 0; client < 200; ++client) set_revoked(second, {{client}}, true, now);
+  settle();
+  EXPECT_EQ(first.revocations().all().size(), 200U);
+  EXPECT_TRUE(second.unconfirmed().empty());
+}
+
+TEST_F(MembershipTest, OneThatLacksClientsStandsByThoughBothAreUnwell) {
+  ServiceConfig with_client = kShared;
+  with_client.clients = {DhPublic{{1}}};
+  Membership& first = start(with_client);
+  Membership& second = start(kShared);
+  for (Membership* host : {&second, &first}) host->set_fitness(Fitness::kUnwell);
+  settle();
+  EXPECT_EQ(roles(), "S-");
+  reload(second, with_client, now);
+  settle();
+  EXPECT_EQ(roles(), "SS");
 }
 
 TEST_F(MembershipTest, OneThatLacksClientsSharesOnlyOnceItHasThemOrTheyAreRevoked) {
@@ -351,16 +395,16 @@ TEST_F(MembershipTest, OneThatLacksClientsSharesOnlyOnceItHasThemOrTheyAreRevoke
   Membership& second = start(kShared);
   EXPECT_EQ(roles(), "S-");
   EXPECT_EQ(written_by, &first);
-  second.configure(with_client, now);
+  reload(second, with_client, now);
   settle();
   EXPECT_EQ(roles(), "SS");
 
-  first.configure(kShared, now);
+  reload(first, kShared, now);
   settle();
   EXPECT_EQ(second.readers(), kShared.clients);
   EXPECT_EQ(roles(), "SS");
   with_client.clients->push_back({{2}});
-  second.configure(with_client, now);
+  reload(second, with_client, now);
   settle();
   EXPECT_EQ(second.readers(), Readers({DhPublic{{2}}}));
   EXPECT_EQ(roles(), "-S");

@@ -1,0 +1,13 @@
+# An older revocation undid `allow`
+
+**Found by** a model tester.
+
+**How it showed.** A listener with a `secret_key` was started again and allowed a contact whom its last run had revoked. The call succeeded, and the contact got `key_rejected`.
+
+**Cause.** Allowing a key that was not known to be revoked left no trace, so the old descriptor's revocation won.
+
+**Fix.** The record keeps the time of each `allow` until all hosts have compared their revocations, and lifts an older one when it comes.
+
+**Tried, or wrongly guessed.** A starting host at first lifted any revocation up to 10 s after its `allow`, which could undo another host's later word. Only a descriptor that lists this host alone is now known to be older.
+
+**Test.** `ClientRecord.AnAllowLiftsOnlyARevocationThatCameBeforeIt` and `ClientModel.TheLastConfirmedWordForEachClientStands`.

@@ -1,0 +1,124 @@
+#pragma once
+
+#include <functional>
+
+#include "crypto/key_generation.h"
+#include "service/revocations.h"
+
+namespace lh {
+
+using ClientKeys = std::vector<DhPublic>;
+
+// All that a host has decided or heard about one service's clients, as it is stored and as it is
+// handed to the host's next process.
+struct ClientDecisions {
+  // An `allow` that some host may yet answer with an earlier revocation.
+  struct Grant {
+    DhPublic key;
+    // Seconds of network time.
+    std::uint32_t at = 0;
+    bool of_this_run = false;
+    LH_FIELDS(key, at)
+  };
+  // A `revoke` that has not succeeded yet, and so can be repeated.
+  struct Unfinished {
+    std::string name;
+    DhPublic key;
+    LH_FIELDS(name, key)
+  };
+
+  // The `clients` setting and the list of names, as they were last applied, if that is known.
+  std::optional<ClientKeys> setting;
+  std::optional<ClientKeys> named;
+  // Those of them that have been revoked since. Only a word on this host lets them in again.
+  ClientKeys struck;
+  std::vector<Grant> grants;
+  Revocations::List revocations;
+  // The words that this host gave itself.
+  Revocations::List own;
+  // Of the signing keys under which it heard the rest.
+  std::optional<KeyGeneration> generation;
+  // The other hosts that it has ever met, by InstanceId::host.
+  std::vector<std::uint32_t> hosts;
+  std::vector<Unfinished> unfinished;
+  LH_FIELDS(setting, named, struck, grants, revocations, own, generation, hosts, unfinished)
+};
+
+// Decides whom one host admits to one service. It has no clock, disk or network: ClientKeeper gives
+// it the operator's words and stores it, and Membership gives it those of the other hosts.
+class ClientRecord {
+ public:
+  enum class Mode : std::uint8_t { kOpen, kAnyKey, kListed };
+  // Where words come from, which tells how likely they are to be older than this run's own.
+  enum class Source : std::uint8_t {
+    kAnyHost,
+    // A descriptor that it has found before any other instance has taken notice of it.
+    kFirstLook,
+    // Such a descriptor that lists only this host.
+    kEarlierRun,
+  };
+
+  Readers admitted() const;
+
+  // From ServiceConfig::clients. A change of mode is no word on any client.
+  void set_mode(const Readers& clients);
+  // `copied` is from NAME.revoked, which a backup or another host may have supplied.
+  void restore(ClientDecisions stored, const Revocations::List& copied);
+  // A thief may have had the earlier keys, so later ones drop the words of all other hosts. Whoever
+  // those have struck stays out.
+  void set_generation(const KeyGeneration& generation);
+  // A key that has left the lists is revoked, and one that is new in the setting is allowed. A new
+  // name is no such word, since its file may be an old copy.
+  void follow(const ClientKeys& setting, const ClientKeys& named, WallTime now);
+  // The same, but only for a list that has never been applied.
+  void follow_unknown(const ClientKeys& setting, const ClientKeys& named, WallTime now);
+  void allow(const std::string& name, const DhPublic& key, WallTime now);
+  // It is unfinished until `finish`.
+  void revoke(const std::string& name, const DhPublic& key, WallTime now);
+  void finish(const std::string& name);
+
+  // It lifts any revocation that is older than an `allow` here.
+  void merge(const Revocations::List& words, Source source = Source::kAnyHost);
+  // Every host has given all its words since the last `allow`, so any further one is later.
+  void settle_grants();
+  // The network's time is known, and the machine's may have been ahead of it.
+  void correct_time(WallTime now);
+  void note_host(std::uint32_t host);
+  void forget_host(std::uint32_t host);
+
+  Mode mode() const { return mode_; }
+  const Revocations& revocations() const { return revocations_; }
+  bool has_grants() const { return !kept_.grants.empty(); }
+  const ClientKeys& struck() const { return kept_.struck; }
+  const std::vector<std::uint32_t>& hosts() const { return kept_.hosts; }
+  std::optional<DhPublic> unfinished(const std::string& name) const;
+  ClientDecisions decisions() const;
+  // It rises with any change, and the other with each key that is allowed.
+  std::uint64_t version() const { return version_; }
+  std::uint64_t grants_made() const { return grants_made_; }
+
+  // Whether this version would outlast the process, as far as its service stores anything.
+  std::function<bool()> is_stored = [] { return true; };
+
+ private:
+  ClientKeys listed() const;
+  void say(const DhPublic& key, bool revoked, std::uint32_t least);
+  void grant(const DhPublic& key, WallTime now);
+  void strike();
+
+  Mode mode_ = Mode::kOpen;
+  // But for the two lists of words, which follow.
+  ClientDecisions kept_;
+  Revocations revocations_;
+  Revocations own_;
+  std::uint64_t version_ = 0;
+  std::uint64_t grants_made_ = 0;
+};
+
+// Nothing is known if the file is missing. Throws UsageError if it is damaged, or Error.
+ClientDecisions load_decisions(const Path& file);
+// What that file holds, and the way back. Nothing if it is damaged.
+Bytes stored_form(const ClientDecisions& decisions);
+std::optional<ClientDecisions> parse_decisions(ByteSpan stored);
+
+}  // namespace lh

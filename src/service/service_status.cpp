@@ -1,0 +1,123 @@
+// The part of Service that reports to its operator.
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+#include "service/service.h"
+#include "wire/codec.h"
+
+namespace lh {
+namespace {
+
+std::string in_hex(const InstanceId& id) { return to_hex(wire::encode(id)); }
+
+Json describe(const InstanceId& id, const wire::Priority& priority, bool serving, bool silent) {
+  constexpr std::array kStates{"leaving", "unwell", "well"};
+  return {{"instance", in_hex(id)},
+          {"self", false},
+          {"serving", serving},
+          {"shared", priority.shared},
+          {"standby", !priority.preferred},
+          {"state", silent ? "silent" : kStates.at(static_cast<std::size_t>(priority.fitness))}};
+}
+
+}  // namespace
+
+void Service::await_revocations(bool forget_silent,
+                                std::function<void(const RevocationReach&)> done) {
+  siblings_.await_confirmations([this, forget_silent, done = std::move(done)](bool has_looked) {
+    // One that is cut off itself hears from nobody.
+    if (forget_silent && has_looked) membership_.forget_silent_hosts();
+    const Membership::Unconfirmed missing = membership_.unconfirmed();
+    RevocationReach reach{.has_looked = has_looked};
+    for (const InstanceId& id : missing.instances) reach.unconfirmed.push_back(in_hex(id));
+    for (const std::uint32_t host : missing.hosts)
+      reach.unconfirmed.push_back(to_hex(wire::encode(host)));
+    origin_.loop().defer([done, reach] { done(reach); });
+  });
+}
+
+Json Service::health() {
+  const auto why = trouble();
+  Json health;
+  health["address"] = address_;
+  health["reachable"] = !why && !retirement();
+  if (siblings_.superseded()) health["superseded"] = true;
+  health["retired"] = retirement().has_value();
+  health["ports_down"] = sessions_.ports_down();
+  if (const auto ailment = sessions_.ailment(); ailment && !shut_) health["unwell"] = *ailment;
+  if (!sessions_.is_health_known()) health["checking"] = true;
+  if (const auto notice = warning()) health["warning"] = *notice;
+  if (const auto* other = membership_.better_listed();
+      other && !shut_ && !health.contains("unwell")) {
+    health["unwell"] = fmt::format(
+        "instance {} lets in clients that this host does not, so it shares no visits; run 'service "
+        "allow' for each of them here too",
+        in_hex(other->entry.id));
+  }
+  const Publisher::Status published = publisher_.status();
+  const Membership::Sibling* leader = membership_.leader();
+  const bool is_replaced = leader != nullptr && leader->entry.id.host == instance().host;
+  const bool waiting_its_turn = (is_replaced || !membership_.self().priority.preferred) &&
+                                standing_by() && settled() && !cut_off_;
+  if (!waiting_its_turn && (why || !(published.trouble.empty() || published.under_way))) {
+    health["trouble"] = why.value_or(published.trouble);
+  } else if (reception_.overloaded()) {
+    health["trouble"] = "it is overloaded, and visitors are being told that it is busy";
+  }
+  return health;
+}
+
+Json Service::instances() const {
+  Json all = Json::array({describe(instance(), membership_.self().priority, serving(), false)});
+  all.front()["self"] = true;
+  for (const auto& [id, sibling] : membership_.siblings()) {
+    all.push_back(describe(id, sibling.priority, sibling.serving,
+                           sibling.liveness == Membership::Liveness::kSilent));
+  }
+  return all;
+}
+
+Json Service::status() {
+  const Publisher::Status published = publisher_.status();
+  Json status{{"address", address_},
+              {"reachable", false},
+              {"standing_by", standing_by()},
+              {"shared", membership_.self().priority.shared},
+              {"instance", in_hex(instance())},
+              {"instances", instances()},
+              {"period", published.period ? Json(*published.period) : Json()},
+              {"revision", published.revision},
+              {"acknowledged_by", Json::array()},
+              {"acknowledgements", Json::array()},
+              {"introduction_points", Json::array()},
+              {"seat_points", Json::array()},
+              {"sessions", sessions_.size()},
+              {"joined", reception_.counts().joined},
+              {"resumed", reception_.counts().resumed},
+              {"refused", reception_.counts().refused},
+              {"busy", reception_.counts().busy}};
+  for (const NodeId& id : published.acknowledged_by) {
+    status["acknowledged_by"].push_back(to_hex(id.bytes));
+  }
+  for (const Acknowledgement& each : publisher_.acknowledgements()) {
+    status["acknowledgements"].push_back(each.json());
+  }
+  for (const ListedPoint& point : standing_by() ? std::vector<ListedPoint>() : points_.listed()) {
+    if (points_.working({point}) == 0) continue;
+    status["introduction_points"].push_back(to_hex(point.relay.bytes));
+  }
+  for (const NodeId& seat : seat_points_ ? seat_points_->working() : std::vector<NodeId>()) {
+    status["seat_points"].push_back(to_hex(seat.bytes));
+  }
+  if (const SigningKeys* keys = identity_.signing_keys()) {
+    status["signing_keys_expire"] = keys->end().time_since_epoch() / 1s;
+  }
+  status["generation"] = identity_.terms().generation.number;
+  if (retirement() && retirement()->moved_to)
+    status["moved_to"] = format_address(*retirement()->moved_to);
+  status.update(health());
+  return status;
+}
+
+}  // namespace lh

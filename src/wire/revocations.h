@@ -1,0 +1,25 @@
+#pragma once
+
+#include "wire/extensions.h"
+
+// The extensions by which two hosts find that they have the same revocations, however many. See
+// docs/protocol/instances.md.
+namespace lh::wire {
+
+// In a Knock: the start of a hash of all that its sender has.
+struct RevocationsDigest {
+  static constexpr ExtensionTag kTag = may_ignore(1);
+  ByteArray<8> bytes{};
+  LH_FIELDS(bytes)
+  bool operator==(const RevocationsDigest&) const = default;
+};
+
+// In a KnockAnswer: whether its sender now has just those.
+struct RevocationsHeld {
+  static constexpr ExtensionTag kTag = may_ignore(1);
+  enum class State : std::uint8_t { kOthers, kInMemory, kStored, kMaxValue = kStored };
+  State state = State::kOthers;
+  LH_FIELDS(state)
+};
+
+}  // namespace lh::wire

@@ -1,0 +1,93 @@
+#include "service/client_record.h"
+
+#include <gtest/gtest.h>
+
+#include "directory/any_key.h"
+#include "wire/codec.h"
+
+namespace lh {
+namespace {
+
+constexpr WallTime kNow{1'800'000'000s};
+constexpr DhPublic kAlice{{1}};
+constexpr DhPublic kBob{{2}};
+
+ClientRecord naming(const ClientKeys& named) {
+  ClientRecord record;
+  record.set_mode(ClientKeys());
+  record.set_generation({});
+  record.follow({}, named, kNow);
+  return record;
+}
+
+ClientRecord restarted(ByteSpan stored) {
+  ClientRecord record;
+  record.set_mode(ClientKeys());
+  record.restore(parse_decisions(stored).value(), {});
+  return record;
+}
+
+TEST(ClientRecord, LaterKeysDropAThiefsRevocationsAndKeepItsOwn) {
+  ClientRecord own = naming({kAlice, kBob});
+  own.revoke("bob", kBob, kNow);
+  own.merge({Revocations().next_word(kAlice, true, UINT32_MAX)});
+  own.allow("alice", kAlice, kNow);
+  EXPECT_EQ(own.admitted(), ClientKeys());
+
+  own = restarted(stored_form(own.decisions()));
+  own.set_generation({.number = 1});
+  EXPECT_EQ(own.admitted(), ClientKeys());
+  EXPECT_TRUE(own.revocations().has(kBob));
+  own.allow("alice", kAlice, kNow);
+  EXPECT_EQ(own.admitted(), ClientKeys{kAlice});
+}
+
+TEST(ClientRecord, NoOtherHostLetsARevokedClientOfTheSettingBackIn) {
+  ClientRecord own = naming({});
+  own.follow({kAlice}, {}, kNow);
+  ClientRecord other = naming({kAlice});
+  other.revoke("alice", kAlice, kNow);
+  own.merge(other.revocations().all());
+  other.allow("alice", kAlice, kNow);
+  own.merge(other.revocations().all());
+  EXPECT_EQ(own.admitted(), ClientKeys());
+}
+
+TEST(ClientRecord, AnAllowLiftsOnlyARevocationThatCameBeforeIt) {
+  using enum ClientRecord::Source;
+  for (const auto& [source, later_by, lifted] :
+       {std::tuple(kAnyHost, -6s, true), std::tuple(kAnyHost, -2s, false),
+        std::tuple(kFirstLook, 0s, true), std::tuple(kFirstLook, 2s, false),
+        std::tuple(kEarlierRun, 60s, true)}) {
+    ClientRecord other = naming({kAlice});
+    other.revoke("alice", kAlice, kNow + later_by);
+    ClientRecord own = naming({kAlice});
+    own.allow("alice", kAlice, kNow);
+    own.merge(other.revocations().all(), source);
+    EXPECT_EQ(own.admitted() == ClientKeys{kAlice}, lifted) << later_by.count();
+  }
+}
+
+TEST(ClientRecord, TheSettingThatRelease040StoredStillCounts) {
+  ClientRecord record = restarted(wire::encode(ClientKeys{kAlice, kBob}));
+  record.follow({kAlice}, {}, kNow);
+  EXPECT_TRUE(record.revocations().has(kBob));
+  EXPECT_EQ(record.admitted(), ClientKeys{kAlice});
+
+  record = restarted(wire::encode(*any_key()));
+  record.follow({}, {}, kNow);
+  EXPECT_TRUE(record.revocations().all().empty());
+}
+
+TEST(ClientRecord, AnyDamageToItsFileIsNoticed) {
+  const Bytes whole = stored_form(naming({kAlice}).decisions());
+  for (std::size_t at = 0; at < whole.size(); ++at) {
+    Bytes damaged = whole;
+    damaged[at] ^= 1;
+    EXPECT_FALSE(parse_decisions(damaged)) << at;
+    EXPECT_FALSE(parse_decisions(ByteSpan(whole).first(at))) << at;
+  }
+}
+
+}  // namespace
+}  // namespace lh
