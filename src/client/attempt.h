@@ -11,6 +11,8 @@ namespace lh {
 struct Meeting {
   std::unique_ptr<Circuit> circuit;
   Established established;
+  // With which the visitor proved itself to a private service.
+  std::optional<DhKey> client_key;
 };
 
 // One try at meeting a service: one introduction point, and one rendezvous. Destroying it gives up

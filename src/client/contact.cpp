@@ -16,6 +16,8 @@ constexpr Duration kTrustedFor = 10s;
 // Between searches for a second circuit, which cannot help if a guard is what is slow.
 constexpr Duration kFirstSearchGap = 5s;
 constexpr Duration kLongestSearchGap = 5min;
+// For the directories' word on the host's keys: two whole lookups.
+constexpr Duration kLongestHold = 25s;
 
 // It was found by a fast clock, and the owner need not have published for that period yet.
 bool is_premature(const Fetched& descriptor, const RosterView& view) {
@@ -23,8 +25,12 @@ bool is_premature(const Fetched& descriptor, const RosterView& view) {
          view.now() < view->calendar().publishing_deadline(descriptor.period);
 }
 
-KeyWatch::Network directories_of(Visits& visits, const Visitor& visitor) {
-  return {.port = std::bind_front(&Visits::port_for_lookups, &visits, visitor),
+KeyWatch::Network directories_of(Visits& visits, const Visitor& visitor,
+                                 const std::optional<DhKey>& key) {
+  return {.port =
+              [&visits, visitor, &key](std::optional<Period> period) {
+                return visits.port_for_lookups(visitor, period, key);
+              },
           .present =
               [&visits] {
                 const RosterView& view = visits.origin().roster();
@@ -41,7 +47,8 @@ KeyWatch::Network directories_of(Visits& visits, const Visitor& visitor) {
 Contact::Contact(Visits& visits, const Visitor& visitor)
     : visits_(visits),
       visitor_(visitor),
-      keys_(visits.origin().loop(), visits.origin().random(), directories_of(visits, visitor)),
+      keys_(visits.origin().loop(), visits.origin().random(),
+            directories_of(visits, visitor, client_key_)),
       retry_(visits.origin().loop()) {
   keys_.in_use = [this] { return !calls_.empty() || streams() > 0; };
   keys_.on_change = [this] {
@@ -60,6 +67,15 @@ bool Contact::takes_calls() const {
   return streams() + std::ranges::count_if(calls_, has_no_stream) < kMostClientStreams;
 }
 
+std::optional<Failure> Contact::failure_of(const Call& call) {
+  if (call.held_ && !keys_.confirmed() &&
+      (keys_.unanswered() || now() - call.made_ >= kLongestHold)) {
+    const bool overloaded = visits_.origin().overloaded(other(colour_of(visitor_.service)));
+    return Failure{overloaded ? Fault::kOverloaded : Fault::kNoQuorum, visits_.trouble()};
+  }
+  return visit_ && !answers_late() ? visit_->failure_of_call(call.made_) : std::nullopt;
+}
+
 void Contact::add(Call& call) {
   call.contact_ = this;
   calls_.push_back(&call);
@@ -68,13 +84,13 @@ void Contact::add(Call& call) {
   if (tunnel_) return settle_soon();
   if (visit_) return;
   first_ = &call;
-  early_ = std::make_shared<EarlyData>(visits_.origin().loop(), [this] {
-    const bool may_leave = first_ != nullptr && first_->early_bytes && keys_.confirmed();
-    return may_leave ? first_->early_bytes() : Bytes();
-  });
+  early_ = std::make_shared<EarlyData>(
+      visits_.origin().loop(),
+      [this] { return first_ != nullptr && first_->early_bytes ? first_->early_bytes() : Bytes(); },
+      [this] { return first_ != nullptr && keys_.confirms(*visit_->descriptor()); });
   visit_ =
       visits_.start(call.destination_, std::nullopt, early_, std::nullopt, {.last = call.left_});
-  visit_->on_cached = [this](const Fetched& cached) { keys_.follow(cached, std::nullopt); };
+  visit_->on_begun = [this](const Fetched& descriptor) { keys_.follow(descriptor, std::nullopt); };
   visit_->on_met = [this](Meeting& meeting) { met(meeting); };
   visit_->on_failed = [this](const Failure& failure) {
     over_ = true;
@@ -113,6 +129,7 @@ void Contact::met(Meeting& meeting) {
   heard_ = now();
   instance_ = visit_->instance();
   home_ = *visit_->descriptor();
+  client_key_ = meeting.client_key;
   note_instances(home_);
   keys_.follow(home_, instance_);
   tunnel_ = visits_.open_session(visitor_.service, meeting);
@@ -174,6 +191,11 @@ Fetched Contact::way_back() const {
   return home;
 }
 
+std::unique_ptr<Visit> Contact::revisit() {
+  return visits_.start({visitor_}, tunnel_->ticket(), nullptr, way_back(), {.only = instance_},
+                       client_key_);
+}
+
 void Contact::resume() {
   settle_soon();
   // Its calls will go elsewhere, and it has nothing else to resume.
@@ -184,7 +206,7 @@ void Contact::resume() {
   resuming_ = true;
   second_visit_.reset();
   retry_.stop();
-  visit_ = visits_.start({visitor_}, tunnel_->ticket(), nullptr, way_back(), {.only = instance_});
+  visit_ = revisit();
   visit_->on_newer = [this](const Fetched& descriptor) {
     note_instances(descriptor);
     keys_.consider(descriptor);
@@ -218,8 +240,7 @@ void Contact::seek_second_circuit() {
   if (resuming_ || second_visit_ || now() < next_search_) return;
   if (!visits_.origin().may_hedge(other(colour_of(visitor_.service)))) return;
   next_search_ = now() + doubled(kFirstSearchGap, searches_++, kLongestSearchGap);
-  second_visit_ =
-      visits_.start({visitor_}, tunnel_->ticket(), nullptr, way_back(), {.only = instance_});
+  second_visit_ = revisit();
   second_visit_->on_met = [this](Meeting& meeting) {
     second_visit_.reset();
     tunnel_->add_circuit(std::move(meeting.circuit), std::move(meeting.established));
@@ -268,13 +289,17 @@ void Contact::leave_superseded() {
         call->sent_early_ > 0 || (call == first_ && early_ && !early_->sent().empty());
 }
 
+// What may leave before the call is confirmed.
+Bytes Contact::request_of(const Call& call) const {
+  return call.early_bytes && keys_.confirmed() ? call.early_bytes() : Bytes();
+}
+
 void Contact::serve(Call& call) {
   if (!tunnel_->accepts_streams()) return strand(call);
   const std::uint16_t port = call.destination_.port;
   if (visits_.quick_connect() && open_port_ == port && !resuming_) return confirm(call);
   const bool trusted = !resuming_ && !shares_ && now() - heard_ < kTrustedFor;
-  const Bytes request =
-      trusted && keys_.confirmed() && call.early_bytes ? call.early_bytes() : Bytes();
+  const Bytes request = trusted ? request_of(call) : Bytes();
   if (!request.empty() || !has_others_) return open(call, request);
   only_asking_ = only_asking_ || tunnel_->idle();
   call.asking_ = true;
@@ -289,7 +314,7 @@ void Contact::answered(bool promised) {
   if (call == nullptr) return;
   call->asking_ = false;
   if (!tunnel_->accepts_streams()) return strand(*call);
-  if (!promised) return open(*call, call->early_bytes ? call->early_bytes() : Bytes());
+  if (!promised) return open(*call, request_of(*call));
   open_port_ = call->destination_.port;
   confirm(*call);
 }

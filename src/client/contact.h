@@ -29,9 +29,7 @@ class Contact {
   // Whether more than one call has come.
   bool reused() const { return calls_taken_ > 1; }
   bool visiting() const { return visit_ != nullptr; }
-  std::optional<Failure> failure_of(const Call& call) {
-    return visit_ && !answers_late() ? visit_->failure_of_call(call.made_) : std::nullopt;
-  }
+  std::optional<Failure> failure_of(const Call& call);
   // Its points' silence then shows nothing, for they reach the host by the same line.
   bool answers_late(Duration within = kWaitForSlowHost) const {
     return tunnel_ && tunnel_->answers_late(within);
@@ -48,6 +46,8 @@ class Contact {
   void open_promised(std::uint16_t port, ByteSpan sent);
   void note_instances(const Fetched& descriptor);
   void resume();
+  std::unique_ptr<Visit> revisit();
+  Bytes request_of(const Call& call) const;
   Fetched way_back() const;
   void resume_failed(const Failure& failure);
   void stop_resuming();
@@ -77,6 +77,8 @@ class Contact {
   // The session's instance, and the descriptor by which it was last met.
   InstanceId instance_;
   Fetched home_;
+  // It keeps the key that opened it, whatever becomes of the client's keyring.
+  std::optional<DhKey> client_key_;
   // By the newest descriptor: a new visit could lead to another instance, and one that shares.
   bool has_others_ = false;
   bool shares_ = false;

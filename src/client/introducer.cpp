@@ -257,7 +257,7 @@ bool Introducer::fits_early_data(const wire::Greeting& greeting) const {
 void Introducer::meet(ByteSpan greeting) {
   auto established = handshake_ ? handshake_->finish(greeting) : std::nullopt;
   if (!established || !fits_early_data(established->greeting)) return fail(Setback::kRendezvous);
-  Meeting meeting{std::move(rendezvous_.circuit), std::move(*established)};
+  Meeting meeting{std::move(rendezvous_.circuit), std::move(*established), request_.client_key};
   close();
   on_met(meeting);
 }

@@ -1,5 +1,6 @@
 #include "client/key_watch.h"
 
+#include "base/backoff.h"
 #include "directory/instances.h"
 
 namespace lh {
@@ -9,28 +10,24 @@ namespace {
 // matching a lookup to a session's start.
 constexpr Duration kAskAfter = 60s;
 constexpr Duration kSpread = 30s;
-// Directories that cannot be reached must not stop a session that works.
-constexpr Duration kLeastPatience = 3s;
-constexpr double kRoundTripsOfPatience = 12;
+// Between questions that get no answer.
+constexpr Duration kFirstPause = 500ms;
+constexpr Duration kLongestPause = 30s;
 
 }  // namespace
 
 KeyWatch::KeyWatch(Scheduler& scheduler, Random& random, Network network)
-    : scheduler_(scheduler),
-      random_(random),
-      network_(std::move(network)),
-      next_(scheduler),
-      patience_(scheduler) {}
+    : scheduler_(scheduler), random_(random), network_(std::move(network)), next_(scheduler) {}
 
 void KeyWatch::follow(const Fetched& descriptor, std::optional<InstanceId> instance) {
   instance_ = instance;
-  if (!descriptor_ || descriptor.digest != descriptor_->digest) {
+  if (!has_keys_of(descriptor)) {
     port_.reset();
     next_.stop();
-    patience_.stop();
-    descriptor_ = descriptor;
-    confirmed_at_ = descriptor.asked;
+    confirmed_at_.reset();
   }
+  descriptor_ = descriptor;
+  confirmed_at_ = std::max(confirmed_at_, descriptor.seconded);
   wake();
 }
 
@@ -39,16 +36,16 @@ void KeyWatch::consider(const Fetched& found) {
 }
 
 bool KeyWatch::confirmed() const {
-  return !superseded_ && (!descriptor_ || scheduler_.now() < confirmed_at_ + kLife);
+  return !superseded_ && confirmed_at_ && scheduler_.now() < *confirmed_at_ + kLife;
 }
 
 void KeyWatch::wake() {
   if (!descriptor_ || superseded_ || port_) return;
   if (!confirmed()) return begin();
   if (next_.running()) return;
-  next_.start_at(confirmed_at_ + kAskAfter, [this] {
+  next_.start_at(*confirmed_at_ + kAskAfter, [this] {
     if (!in_use()) return;
-    next_.start_at(confirmed_at_ + kAskAfter + random_.between(0s, kSpread), [this] { begin(); });
+    next_.start_at(*confirmed_at_ + kAskAfter + random_.between(0s, kSpread), [this] { begin(); });
   });
 }
 
@@ -56,8 +53,6 @@ void KeyWatch::begin() {
   next_.stop();
   asked_at_ = scheduler_.now();
   ask(network_.has_expired(*descriptor_) ? std::nullopt : std::optional(descriptor_->period));
-  patience_.start(std::max(kLeastPatience, port_->patience(kRoundTripsOfPatience)),
-                  [this] { renew(); });
 }
 
 void KeyWatch::ask(std::optional<Period> period) {
@@ -66,7 +61,8 @@ void KeyWatch::ask(std::optional<Period> period) {
   const auto take_hint = [this](const Fetched& hint) {
     shown_ = hint;
     consider(hint);
-    if (!superseded_ && (hint.period == descriptor_->period || lists_instance(hint))) renew();
+    if (superseded_ || !hint.seconded) return;
+    if (hint.period == descriptor_->period || lists_instance(hint)) renew();
   };
   port_->await_turn([this, period, take_hint] {
     port_->look_up(true, take_hint, std::bind_front(&KeyWatch::answered, this, period));
@@ -74,19 +70,30 @@ void KeyWatch::ask(std::optional<Period> period) {
 }
 
 void KeyWatch::answered(std::optional<Period> period, LookupResult::Outcome outcome) {
-  if (outcome == LookupResult::Outcome::kFound && shown_) {
-    if (period && instance_ && *period < network_.present()) return ask(std::nullopt);
-    if (!period && shown_->period != descriptor_->period) {
-      if (lists_instance(*shown_)) {
-        descriptor_ = shown_;
-      } else if (network_.has_expired(*descriptor_)) {
-        return end();
-      }
-    }
+  const bool absent = outcome == LookupResult::Outcome::kNotFound;
+  // A quorum that has nothing for the period has no later keys for it.
+  if (period && absent) renew();
+  if (period && instance_ && *period < network_.present()) return ask(std::nullopt);
+  const bool other_period = shown_ && shown_->seconded && shown_->period != descriptor_->period;
+  if (!period && other_period && lists_instance(*shown_)) {
+    descriptor_ = shown_;
+  } else if (!period && (absent || other_period) && network_.has_expired(*descriptor_)) {
+    return end();
   }
   port_.reset();
-  renew();
-  wake();
+  confirmed_at_ >= asked_at_ ? wake() : retry();
+}
+
+void KeyWatch::retry() {
+  const Duration pause = doubled(kFirstPause, failures_++, kLongestPause);
+  next_.start(random_.between(pause / 2, pause), [this] {
+    if (in_use()) begin();
+  });
+}
+
+bool KeyWatch::has_keys_of(const Fetched& descriptor) const {
+  return descriptor_ && descriptor_->period == descriptor.period &&
+         descriptor_->signer == descriptor.signer;
 }
 
 bool KeyWatch::lists_instance(const Fetched& descriptor) const {
@@ -95,8 +102,8 @@ bool KeyWatch::lists_instance(const Fetched& descriptor) const {
 }
 
 void KeyWatch::renew() {
-  patience_.stop();
-  confirmed_at_ = asked_at_;
+  failures_ = 0;
+  confirmed_at_ = std::max(confirmed_at_, std::optional(asked_at_));
   on_change();
 }
 
@@ -104,7 +111,6 @@ void KeyWatch::end() {
   superseded_ = true;
   port_.reset();
   next_.stop();
-  patience_.stop();
   on_change();
 }
 

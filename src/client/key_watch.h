@@ -9,6 +9,8 @@ namespace lh {
 //
 // Generations compare only within a period. So it asks about the period of the descriptor that it
 // has, and goes on to a later one only if that lists the session's instance.
+//
+// Silence confirms nothing, and ends nothing: new connections then wait, and open streams go on.
 class KeyWatch {
  public:
   // The directories' word holds for this long from when they were asked.
@@ -35,13 +37,20 @@ class KeyWatch {
   // It is in use again.
   void wake();
 
-  // Whether an application's bytes may go to the host. If not, they soon may, or it is superseded.
+  // Whether a new connection's bytes may go to the host.
   bool confirmed() const;
+  // The same for whichever host that descriptor leads to.
+  bool confirms(const Fetched& descriptor) const { return confirmed() && has_keys_of(descriptor); }
+  // The directories have been asked again and again, in vain.
+  bool unanswered() const { return failures_ > 1; }
+  // The host's keys have been superseded, or have run out.
   bool superseded() const { return superseded_; }
 
  private:
   void begin();
   void renew();
+  void retry();
+  bool has_keys_of(const Fetched& descriptor) const;
   bool lists_instance(const Fetched& descriptor) const;
   void ask(std::optional<Period> period);
   void answered(std::optional<Period> period, LookupResult::Outcome outcome);
@@ -52,15 +61,16 @@ class KeyWatch {
   const Network network_;
   std::optional<Fetched> descriptor_;
   std::optional<InstanceId> instance_;
-  // When the last question was asked that has had its answer or its time, and the last of all.
-  Time confirmed_at_{};
+  // When the last question was asked that has had its answer, and the last of all.
+  std::optional<Time> confirmed_at_;
   Time asked_at_{};
+  // Since the last answer.
+  int failures_ = 0;
   bool superseded_ = false;
   // While it asks, and the newest that it has been shown.
   std::unique_ptr<VisitPort> port_;
   std::optional<Fetched> shown_;
   Timer next_;
-  Timer patience_;
 };
 
 }  // namespace lh

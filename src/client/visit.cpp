@@ -95,7 +95,7 @@ void Visit::begin() {
   const auto cached = port_->cached();
   if (!cached) ride();
   if (!cached || instances_in(*cached).empty()) return look_up(cached.has_value());
-  on_cached(*cached);
+  on_begun(*cached);
   adopt(*cached);
   if (is_shared(*cached->contents()) && random_.below(kReturnsForEachPoll) == 0) poll();
 }
@@ -136,8 +136,10 @@ void Visit::meet(Meeting& meeting, const InstanceId& instance) {
 void Visit::look_up(bool quorum) {
   looking_ = true;
   port_->look_up(quorum, std::bind_front(&Visit::take_hint, this),
-                 [this, began = scheduler_.now()](Outcome outcome) {
+                 [this, began = scheduler_.now(), first = !descriptor_](Outcome outcome) {
                    evidence_.last_lookup = {outcome, began};
+                   if (first && descriptor_ && !instances_in(*descriptor_).empty())
+                     on_begun(*descriptor_);
                    looked_up(outcome);
                  });
 }
@@ -196,7 +198,11 @@ void Visit::take_hint(const Fetched& hint) {
     return;
   }
   if (newer) return adopt(hint);
-  if (hint.digest != descriptor_->digest) passed_over_ = hint;
+  if (hint.digest != descriptor_->digest) {
+    passed_over_ = hint;
+  } else if (hint.seconded) {
+    descriptor_->seconded = hint.seconded;
+  }
 }
 
 Points::Tiers Visit::instances_in(const Fetched& descriptor) const {

@@ -36,8 +36,9 @@ class VisitPort {
   virtual std::optional<Fetched> cached() = 0;
   // Just before the first lookup: an attempt whose hello will ride in it, or null.
   virtual std::unique_ptr<Attempt> ride() { return nullptr; }
-  // Takes the place of any lookup that is under way. The callbacks are those of Lookup. With no
-  // `quorum` it is content with one seat's points, and then ends with kNoQuorum.
+  // Takes the place of any lookup that is under way. The callbacks are those of Lookup, and a hint
+  // comes again when it is seconded. With no `quorum` it is content with the points that one or two
+  // seats show, and then ends with kNoQuorum.
   virtual void look_up(bool quorum, std::function<void(const Fetched&)> on_hint,
                        std::function<void(LookupResult::Outcome)> on_done) = 0;
   virtual std::unique_ptr<Attempt> introduce(const ListedPoint& point,
@@ -77,8 +78,9 @@ class Visit {
   Callback<Meeting&> on_met;
   // kRefused means that the service does not know the session that was to be resumed.
   Callback<const Failure&> on_failed;
-  // It begins by this descriptor, which no directory has confirmed. It must not destroy the visit.
-  Callback<const Fetched&> on_cached;
+  // It begins by this descriptor, from the cache or from its first lookup, and will ask no more
+  // about it unless it has a setback. It must not destroy the visit.
+  Callback<const Fetched&> on_begun;
   // A lookup has found this, which is newer than the one in use. It must not destroy the visit.
   Callback<const Fetched&> on_newer;
 

@@ -42,14 +42,15 @@ LinePace pace_behind(Origin& origin, Colour colour) {
 class Visits::Port final : public VisitPort {
  public:
   Port(Visits& visits, const Destination& destination, const std::optional<wire::Ticket>& resume,
-       std::shared_ptr<EarlyData> early, std::optional<Fetched> home, bool moved)
+       std::shared_ptr<EarlyData> early, std::optional<Fetched> home, bool moved,
+       const std::optional<DhKey>& key)
       : visits_(visits),
         visitor_(destination.visitor),
         home_(std::move(home)),
         request_{.service = visitor_.service,
                  .port = destination.port,
                  .resume = resume,
-                 .client_key = key_at_hand(),
+                 .client_key = key ? key : key_at_hand(),
                  .early = std::move(early),
                  .circuits = std::make_shared<VisitCircuits>(
                      visits.origin_, colour(), visits.offered_to(visitor_, resume || moved))},
@@ -127,8 +128,10 @@ class Visits::Port final : public VisitPort {
 
   void look_up(bool quorum, std::function<void(const Fetched&)> on_hint,
                std::function<void(LookupResult::Outcome)> on_done) override {
-    // Any later lookup is for a setback, and needs a quorum.
-    const auto purpose = quorum ? Lookup::Purpose::kVisit : Lookup::Purpose::kHint;
+    // A ride's stem can go to only one seat. What a poll finds seldom has other keys.
+    const auto purpose = quorum               ? Lookup::Purpose::kVisit
+                         : first_ || cached() ? Lookup::Purpose::kPoll
+                                              : Lookup::Purpose::kHint;
     lookup_ = visits_.look_up({.service = visitor_.service,
                                .purpose = purpose,
                                .client_key = request_.client_key,
@@ -136,10 +139,13 @@ class Visits::Port final : public VisitPort {
                                .period = period_},
                               std::bind_front(&VisitCircuits::lookup_stem, request_.circuits),
                               std::move(passenger_));
-    lookup_->on_hint = [this, on_hint = std::move(on_hint)](const Fetched& hint) {
+    const auto take = [this, on_hint = std::move(on_hint)](const Fetched& found) {
+      const Fetched hint = unless_superseded(found);
       remember(hint);
-      on_hint(unless_superseded(hint));
+      on_hint(hint);
     };
+    lookup_->on_hint = take;
+    lookup_->on_seconded = take;
     lookup_->on_done = [this, on_done = std::move(on_done)](const LookupResult& result) {
       // What was cached may never have been acknowledged, or be of a period that has not begun.
       if (result.outcome == LookupResult::Outcome::kFound && !result.later_unknown) {
@@ -180,9 +186,22 @@ class Visits::Port final : public VisitPort {
   }
 
   // Nothing leads back to signing keys that are known to be superseded, not even a quorum.
-  Fetched unless_superseded(const Fetched& found) {
-    const auto known = remembered();
-    return known && known->supersedes(found) ? *known : found;
+  Fetched unless_superseded(Fetched found) {
+    auto known = remembered();
+    if (known && known->supersedes(found)) {
+      known->seconded = found.seconded;
+      return *known;
+    }
+    // Another host may have these keys without their proof.
+    if (known && known->signer == found.signer)
+      found.proven_generation = std::max(found.proven_generation, known->proven_generation);
+    const std::uint32_t* latest = visits_.key_generations_.find(visitor_);
+    if (latest != nullptr && found.proven_generation < *latest) {
+      found.reading = Unreadable::kBadDescriptor;
+    } else if (found.proven_generation > 0) {
+      visits_.key_generations_.put(visitor_, found.proven_generation);
+    }
+    return found;
   }
 
   // The same revision replaces itself, since a key that reads it may have been added.
@@ -218,19 +237,20 @@ Visits::Visits(Origin& origin, Workers& solvers, SessionBudget& budget, Path sta
 std::unique_ptr<Visit> Visits::start(const Destination& destination,
                                      const std::optional<wire::Ticket>& resume,
                                      std::shared_ptr<EarlyData> early, std::optional<Fetched> home,
-                                     Visit::Aim aim) {
+                                     Visit::Aim aim, const std::optional<DhKey>& key) {
   ++visits_;
   return std::make_unique<Visit>(
       origin_.loop(), origin_.random(),
       std::make_unique<Port>(*this, destination, resume, std::move(early), std::move(home),
-                             aim.last.has_value()),
+                             aim.last.has_value(), key),
       aim);
 }
 
 std::unique_ptr<VisitPort> Visits::port_for_lookups(const Visitor& visitor,
-                                                    std::optional<Period> period) {
+                                                    std::optional<Period> period,
+                                                    const std::optional<DhKey>& key) {
   auto port = std::make_unique<Port>(*this, Destination{visitor}, std::nullopt, nullptr,
-                                     std::nullopt, true);
+                                     std::nullopt, true, key);
   port->use_for_lookups(period);
   return port;
 }
@@ -268,7 +288,7 @@ std::unique_ptr<Lookup> Visits::look_up(Lookup::Request request, Origin::StemSou
                                         std::shared_ptr<Passenger> passenger) {
   ++lookups_;
   const Colour colour = other(colour_of(request.service));
-  const bool reserves = request.purpose == Lookup::Purpose::kHint;
+  const bool reserves = !request.needs_quorum();
   request.patience = origin_.patience(colour, kToDirectory + (reserves ? 1 : 0));
   request.may_hedge = [this, colour] { return origin_.may_hedge(colour); };
   auto courier = passenger ? std::make_unique<StemCourier>(origin_, colour, std::move(stems),

@@ -18,18 +18,22 @@ namespace lh {
 class Visits {
  public:
   static constexpr std::size_t kMostDescriptors = 1024;
+  static constexpr std::size_t kMostGenerations = 1 << 16;
 
   // `state` holds the keys for private services.
   Visits(Origin& origin, Workers& solvers, SessionBudget& budget, Path state);
 
-  // With `resume`, the meeting is for that session, and begins by the descriptor `home`.
+  // With `resume`, the meeting is for that session, and begins by the descriptor `home`. Here and
+  // below, `key` is the one that opened the session, which the client may since have forgotten.
   std::unique_ptr<Visit> start(const Destination& destination,
                                const std::optional<wire::Ticket>& resume = std::nullopt,
                                std::shared_ptr<EarlyData> early = nullptr,
-                               std::optional<Fetched> home = std::nullopt, Visit::Aim aim = {});
+                               std::optional<Fetched> home = std::nullopt, Visit::Aim aim = {},
+                               const std::optional<DhKey>& key = std::nullopt);
   // For the lookups of a session or visit that is under way: in that period, or else the present
   // one.
-  std::unique_ptr<VisitPort> port_for_lookups(const Visitor& visitor, std::optional<Period> period);
+  std::unique_ptr<VisitPort> port_for_lookups(const Visitor& visitor, std::optional<Period> period,
+                                              const std::optional<DhKey>& key);
   std::unique_ptr<ClientTunnel> open_session(const ServiceKey& service, Meeting& meeting);
   // On a stem of its own. The patience is filled in here.
   std::unique_ptr<Lookup> look_up(Lookup::Request request, Origin::StemSource stems = {},
@@ -70,6 +74,8 @@ class Visits {
   Path state_;
   Keyring* keys_ = nullptr;
   Lru<Visitor, Fetched> descriptors_{kMostDescriptors};
+  // The latest that each has been shown proof of, if above 0. It outlasts the descriptors.
+  Lru<Visitor, std::uint32_t> key_generations_{kMostGenerations};
   Lru<Visitor, std::shared_ptr<Offered>> offered_{kMostDescriptors};
   std::array<bool, 2> ready_{};
   std::array<LinePace, 2> paces_;

@@ -9,6 +9,7 @@
 namespace lh {
 namespace {
 
+constexpr std::string_view kProofLabel = "key generation";
 constexpr std::string_view kCertificateLabel = "descriptor key certificate 1";
 
 template <class Number>
@@ -46,6 +47,10 @@ DescriptorKey signer_for(const IdentityKey& identity, const ed25519::Factor& bli
   }
 }
 
+ByteArray<32> proven_part(std::uint32_t number, const Certificate& certificate) {
+  return hash(kProofLabel, {signed_part(certificate), big_endian(number)}).bytes;
+}
+
 }  // namespace
 
 std::strong_ordering BlindedGeneration::operator<=>(const BlindedGeneration& other) const {
@@ -69,6 +74,11 @@ bool verify(const Certificate& certificate) {
                 certificate.signature);
 }
 
+bool verify(const GenerationProof& proof, const ServiceKey& service,
+            const Certificate& certificate) {
+  return verify(service, kProofLabel, proven_part(proof.number, certificate), proof.signature);
+}
+
 bool Delegation::belongs_to(const ServiceKey& service, std::chrono::seconds period_length) const {
   return blind(service, certificate.period, period_length) == certificate.blinded &&
          signing_key().public_key() == certificate.signer && verify(certificate);
@@ -86,7 +96,12 @@ Delegation delegate(const IdentityKey& identity, Period period, std::chrono::sec
   const DescriptorKey signer = signer_for(identity, blinding, generation);
   Certificate certificate{{blinded.public_key()}, period, signer.public_key()};
   certificate.signature = blinded.sign(hash(kCertificateLabel, {signed_part(certificate)}).bytes);
-  return {signer.seed(), certificate};
+  Delegation delegation{signer.seed(), certificate};
+  if (generation.number > 0) {
+    delegation.proof = {generation.number,
+                        identity.sign(kProofLabel, proven_part(generation.number, certificate))};
+  }
+  return delegation;
 }
 
 }  // namespace lh

@@ -30,12 +30,24 @@ struct Certificate {
 // Whether `blinded` signed it. The caller checks that this is the key and period that it wants.
 [[nodiscard]] bool verify(const Certificate& certificate);
 
+// The identity key's word that a certificate's signer is of that key generation. It names the
+// service, so only those who have the address may see it.
+struct GenerationProof {
+  std::uint32_t number = 0;
+  Signature signature;
+  LH_FIELDS(number, signature)
+};
+[[nodiscard]] bool verify(const GenerationProof& proof, const ServiceKey& service,
+                          const Certificate& certificate);
+
 // All that a host needs to publish for one period. It reveals nothing of the identity secret,
 // whereas the blinded secret would.
 struct Delegation {
   Secret signing_seed;
   Certificate certificate;
-  LH_FIELDS(signing_seed, certificate)
+  // Generation 0 needs none.
+  std::optional<GenerationProof> proof;
+  LH_FIELDS(signing_seed, certificate, proof)
 
   DescriptorKey signing_key() const { return DescriptorKey(signing_seed); }
   // Whether it is whole, and made by this service for its period. For one read from a file.

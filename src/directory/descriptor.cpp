@@ -83,10 +83,19 @@ std::size_t room_for_instances(const Shape& shape, bool locked) {
   return shape.locked_room - 2 * kCountSize - kTagSize - shape.least_revocations * kRevocationSize;
 }
 
-bool fits_small(const Instances& instances, std::size_t revocations, const Readers& readers) {
-  if (readers && (instances.size() > 1 || readers->size() > kSmall.clients)) return false;
+// What is left of it beside those.
+Shape beside(Shape shape, const wire::UncheckedExtensions& extensions) {
+  const std::size_t taken = extensions.empty() ? 0 : wire::encode(extensions).size();
+  shape.open_room -= taken;
+  shape.locked_room -= taken;
+  return shape;
+}
+
+bool fits(const Shape& small, const Instances& instances, std::size_t revocations,
+          const Readers& readers) {
+  if (readers && (instances.size() > 1 || readers->size() > small.clients)) return false;
   return wire::encode(instances).size() + (readers ? revocations * kRevocationSize : 0) <=
-         room_for_instances(kSmall, readers.has_value());
+         room_for_instances(small, readers.has_value());
 }
 
 Instances trimmed(Instances instances, std::size_t room) {
@@ -193,12 +202,16 @@ wire::Retirement sign_retirement(const IdentityKey& identity,
 
 Bytes seal_descriptor(const ServiceKey& service, const Delegation& delegation, Revision revision,
                       const DescriptorContents& contents, const Readers& readers, Random& random) {
+  wire::UncheckedExtensions extensions;
+  if (delegation.proof) extensions.set(wire::ProvenGeneration{*delegation.proof});
+  const Shape small = beside(kSmall, extensions);
+  const Shape large = beside(kLarge, extensions);
   const Instances instances =
-      trimmed(contents.instances, room_for_instances(kLarge, readers.has_value()));
+      trimmed(contents.instances, room_for_instances(large, readers.has_value()));
   wire::Descriptor descriptor{.certificate = delegation.certificate, .revision = revision};
   const Secret key = body_key(service, descriptor);
   const auto body_in = [&](const Shape& shape) {
-    Body body{instances};
+    Body body{instances, extensions};
     if (contents.retirement) {
       body.instances = *contents.retirement;
     } else if (readers) {
@@ -207,9 +220,9 @@ Bytes seal_descriptor(const ServiceKey& service, const Delegation& delegation, R
     }
     return pad_body(body, descriptor, shape);
   };
-  const bool small = fits_small(instances, contents.revocations.size(), readers);
-  auto plain = small ? body_in(kSmall) : std::nullopt;
-  if (!plain) plain = body_in(kLarge);
+  auto plain =
+      fits(small, instances, contents.revocations.size(), readers) ? body_in(small) : std::nullopt;
+  if (!plain) plain = body_in(large);
   descriptor.sealed = box::seal(key, plain.value());
   descriptor.signature = delegation.signing_key().sign(kSignatureLabel, signed_part(descriptor));
   return wire::encode(descriptor);
@@ -258,6 +271,12 @@ Reading read_descriptor(const wire::Descriptor& descriptor, const ServiceKey& se
   if (contents != nullptr && !is_within_limits(contents->instances))
     return Unreadable::kBadDescriptor;
   return reading;
+}
+
+std::uint32_t proven_generation(const wire::Descriptor& descriptor, const ServiceKey& service) {
+  const auto body = open_body(descriptor, body_key(service, descriptor));
+  const auto said = body ? body->extensions.get<wire::ProvenGeneration>() : std::nullopt;
+  return said && verify(said->proof, service, descriptor.certificate) ? said->proof.number : 0;
 }
 
 DhKey host_reader(const Delegation& delegation) {

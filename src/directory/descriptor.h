@@ -66,6 +66,8 @@ using Reading = std::variant<DescriptorContents, Unreadable>;
 // For a descriptor that has passed `check_descriptor`. `client` is needed for a private service.
 Reading read_descriptor(const wire::Descriptor& descriptor, const ServiceKey& service,
                         const DhKey* client);
+// The key generation that its body proves, or else 0. It needs no client's key.
+std::uint32_t proven_generation(const wire::Descriptor& descriptor, const ServiceKey& service);
 // Serves as a client's key for that period's descriptors, so that every host can read them.
 DhKey host_reader(const Delegation& delegation);
 

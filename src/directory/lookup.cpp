@@ -14,9 +14,10 @@ constexpr Duration kLongestLag = 45s;
 
 using Outcome = LookupResult::Outcome;
 
-bool may_suffice(const Search& search) {
-  return !search.period_over() && !search.present_period() &&
-         (search.hint() != nullptr || (!search.result() && !search.desperate()));
+// Silence does not show that a period is over, and neither does one seat.
+bool may_be_present(const Search& search) {
+  return !search.period_over(search.witnesses()) &&
+         !(search.result() && search.result()->outcome == Outcome::kNotFound);
 }
 
 }  // namespace
@@ -26,7 +27,8 @@ Lookup::Lookup(Scheduler& scheduler, Random& random, RosterRings rings,
     : rings_(std::move(rings)),
       context_{scheduler,         random, rings_, std::move(courier), std::move(request),
                [this] { step(); }},
-      deadline_(scheduler.now() - context_.request.waited +
+      started_(scheduler.now()),
+      deadline_(started_ - context_.request.waited +
                 (context_.request.purpose == Purpose::kFetch ? kLongestFetch : kLongestLookup)),
       timer_(scheduler) {
   timer_.start(0s, [this] { step(); });
@@ -90,7 +92,7 @@ void Lookup::cover(Period period) {
   if (context_.request.purpose == Purpose::kFetch) {
     add(last, false);
     // Directories get each entry at once, so they know of a rollover before a new client does.
-    if (search->period_over() && view.now() + kLongestLag >= calendar.end(period)) {
+    if (search->period_over(1) && view.now() + kLongestLag >= calendar.end(period)) {
       add(rings.ring_for(next(period)), false);
     }
   } else if (absent || search->desperate()) {
@@ -116,8 +118,8 @@ void Lookup::step() {
     const auto& only = context_.request.period;
     const std::vector<Period> periods = only ? std::vector{*only} : rings_.view().periods();
     const auto keeps_to_first = [&](const Part& part) {
-      return context_.request.purpose == Purpose::kHint &&
-             part.search->ring().period == periods.front() && may_suffice(*part.search);
+      return context_.request.purpose != Purpose::kFetch &&
+             part.search->ring().period == periods.front() && may_be_present(*part.search);
     };
     for (const Period period : periods) {
       // The wall clock may be fast. Until the next period is near, its seats may hold a thief's
@@ -150,14 +152,26 @@ void Lookup::step() {
   }
   if (outcome) {
     done_ = true;
+    outcome->found.seconded = seconded(outcome->found);
     timer_.stop();
   }
   const auto alive = lifetime_.watch();
   if (newest != last) {
-    const Fetched hint = hinted_.emplace(Fetched(*newest));
-    on_hint(hint);
+    hinted_.emplace(Fetched(*newest)).seconded = seconded(*newest);
+    on_hint(Fetched(*hinted_));
+  } else if (hinted_ && !hinted_->seconded && seconded(*hinted_)) {
+    hinted_->seconded = started_;
+    on_seconded(Fetched(*hinted_));
   }
   if (outcome && !alive.expired()) on_done(*outcome);
+}
+
+// Either of a period's rings will do, since the hint is the later of what the two have shown.
+std::optional<Time> Lookup::seconded(const Fetched& hint) const {
+  const auto seconds = [&](const Part& part) {
+    return part.search->ring().period == hint.period && part.search->seconds();
+  };
+  return std::ranges::any_of(parts_, seconds) ? std::optional(started_) : std::nullopt;
 }
 
 // The newest period with a quorum and a descriptor decides: what was acknowledged in one period is

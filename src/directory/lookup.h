@@ -17,6 +17,8 @@ class Lookup {
   // The first valid descriptor (which may be the floor itself), each newer one, and the result's
   // if that is a twin of the last.
   Callback<const Fetched&> on_hint;
+  // The last hint again, when it is seconded only after it was given.
+  Callback<const Fetched&> on_seconded;
   // Once, after any hint, within 12 s (a fetch, 25 s). With kNoQuorum the hints are still worth
   // trying.
   Callback<const LookupResult&> on_done;
@@ -37,12 +39,14 @@ class Lookup {
   void cover(Period period);
   void heed_directories();
   void step();
+  std::optional<Time> seconded(const Fetched& hint) const;
   std::optional<LookupResult> result() const;
 
   RosterRings rings_;
   // The present period by the word of directories, if this node's time lags.
   std::optional<Period> supposed_;
   SearchContext context_;
+  const Time started_;
   const Time deadline_;
   // Newest period first.
   std::vector<Part> parts_;

@@ -85,8 +85,7 @@ Time Search::step() {
                       : LookupResult::Outcome::kNotFound);
     return Time::max();
   }
-  if (context_.request.purpose == LookupRequest::Purpose::kHint && before.votes > 0 &&
-      has_points()) {
+  if (before.votes >= votes_wanted()) {
     end(LookupResult::Outcome::kNoQuorum);
     return Time::max();
   }
@@ -122,8 +121,8 @@ Time Search::step() {
     wake = std::min(wake, now + kRosterPoll);
 
   if (wake == Time::max() && std::ranges::none_of(asked_, &Asked::waiting)) {
-    const bool final = context_.request.purpose == LookupRequest::Purpose::kHint && weak &&
-                       !best_ && live > 0 && std::cmp_greater_equal(before.answered, live);
+    const bool final = !context_.request.needs_quorum() && weak && !best_ && live > 0 &&
+                       std::cmp_greater_equal(before.answered, live);
     final ? end(LookupResult::Outcome::kSeatsDown) : give_up();
     return Time::max();
   }
@@ -134,6 +133,14 @@ Time Search::step() {
 std::size_t Search::quorum() const {
   return context_.request.purpose == LookupRequest::Purpose::kFetch ? seating_.quorum()
                                                                     : seating_.visit_quorum();
+}
+
+std::size_t Search::votes_wanted() const {
+  return !context_.request.needs_quorum() && has_points() ? votes_for_hint() : quorum();
+}
+
+std::size_t Search::votes_for_hint() const {
+  return context_.request.purpose == LookupRequest::Purpose::kPoll ? 1 : witnesses();
 }
 
 // A failure may be the path's doing, and the courier changes paths as failures mount. A visit has
@@ -186,7 +193,8 @@ Time Search::ask_seats(Tally tally, bool all) {
          (standing->generation == generation() && !persistent()))) {
       continue;
     }
-    if (!all && (tally.votes + tally.waiting >= quorum() || context_.rings.is_down(seat))) continue;
+    if (!all && (tally.votes + tally.waiting >= votes_wanted() || context_.rings.is_down(seat)))
+      continue;
     if (!persistent() && context_.rings.is_known_down(seat)) continue;
     if (asked.tries > 0 && asked.again_at > now) {
       wake = std::min(wake, asked.again_at);
@@ -199,13 +207,13 @@ Time Search::ask_seats(Tally tally, bool all) {
 }
 
 void Search::ask(Asked& asked) {
-  const bool in_reserve = first_step_ &&
-                          context_.request.purpose == LookupRequest::Purpose::kHint &&
-                          std::ranges::any_of(asked_, &Asked::waiting);
+  asked.in_reserve =
+      first_step_ && !context_.request.needs_quorum() &&
+      std::cmp_greater_equal(std::ranges::count_if(asked_, &Asked::waiting), votes_for_hint());
   asked.waiting = true;
   ++asked.tries;
-  std::invoke(in_reserve ? &Courier::ask_in_reserve : &Courier::ask, *context_.courier, asked.id,
-              wire::encode<wire::DirectoryRequest>(wire::GetDescriptor{ring(), key_}),
+  std::invoke(asked.in_reserve ? &Courier::ask_in_reserve : &Courier::ask, *context_.courier,
+              asked.id, wire::encode<wire::DirectoryRequest>(wire::GetDescriptor{ring(), key_}),
               [this, id = asked.id](const std::optional<Bytes>& bytes) {
                 take(id, bytes);
                 const Task on_answer = context_.on_answer;
@@ -216,6 +224,8 @@ void Search::ask(Asked& asked) {
 void Search::take(const NodeId& id, const std::optional<Bytes>& bytes) {
   Asked& asked = entry(id);
   asked.waiting = false;
+  // A reserve that was not needed has not failed.
+  if (asked.in_reserve && !bytes && best_) asked.tries = 0;
   asked.again_at =
       context_.scheduler.now() + pause_after(asked.tries, kLongestPause, context_.random);
   const auto reply = bytes ? wire::decode<wire::DirectoryReply>(*bytes) : std::nullopt;
@@ -226,6 +236,7 @@ void Search::take(const NodeId& id, const std::optional<Bytes>& bytes) {
   if (result_ || shown == nullptr) return;
   if (shown->descriptor.empty() || consider(*shown)) {
     asked.standing = shown->standing;
+    asked.showed = !shown->descriptor.empty();
   } else {
     asked.lied = true;
   }
@@ -251,7 +262,7 @@ bool Search::consider(const wire::Shown& shown) {
                   read_descriptor(*descriptor, request.service, nullptr)};
   fetched.signer = descriptor->certificate.signer;
   fetched.announced = !ring().derived;
-  fetched.asked = started_;
+  fetched.proven_generation = proven_generation(*descriptor, request.service);
   fetched.is_private = fetched.reading == Reading(Unreadable::kKeyMissing);
   if (fetched.is_private && request.client_key) {
     fetched.reading = read_descriptor(*descriptor, request.service, &*request.client_key);
@@ -277,19 +288,32 @@ const Fetched* Search::hint() const { return best_ ? &*best_ : nullptr; }
 bool Search::hint_is_ripe() const {
   const auto answered = [](const Asked& asked) { return asked.standing.has_value(); };
   const auto sure = [](const Asked& asked) { return asked.standing && asked.standing->sure; };
-  const auto has_ring = [](const Asked& asked) {
-    return asked.standing && asked.standing->announced;
-  };
   // An owner does not publish on the stand-in for a ring that has come, but a thief may.
-  if (ring().derived) return std::ranges::none_of(asked_, has_ring);
+  if (ring().derived) return std::ranges::none_of(asked_, &Asked::has_ring);
   return result_ || !seating_.binding || std::ranges::any_of(asked_, sure) ||
          std::cmp_greater_equal(std::ranges::count_if(asked_, answered), seating_.visit_quorum()) ||
          context_.scheduler.now() >= started_ + 2 * context_.request.patience;
 }
 
-bool Search::period_over() const {
-  return std::ranges::any_of(
-      asked_, [](const Asked& asked) { return asked.standing && asked.standing->period_over; });
+bool Search::seconds() const {
+  const auto enough = [this](const auto& holds) {
+    return std::cmp_greater_equal(std::ranges::count_if(asked_, holds), witnesses());
+  };
+  const auto votes = [this](const Asked& asked) {
+    return asked.standing && counts(*asked.standing) && seating_.has(asked.id);
+  };
+  // One that forges could as well have shown nothing, and been counted.
+  const auto spoke = [](const Asked& asked) { return asked.showed || asked.lied; };
+  if (ring().derived && enough(std::mem_fn(&Asked::has_ring))) return false;
+  if (seating_.binding && !result_) return enough(votes);
+  return enough(votes) || ((result_ || hint_is_ripe()) && enough(spoke));
+}
+
+bool Search::period_over(std::size_t witnesses) const {
+  const auto said_so = [](const Asked& asked) {
+    return asked.present || (asked.standing && asked.standing->period_over);
+  };
+  return std::cmp_greater_equal(std::ranges::count_if(asked_, said_so), witnesses);
 }
 
 std::optional<Period> Search::present_period() const {

@@ -20,8 +20,12 @@ struct Fetched {
   PublicKey<DescriptorRole> signer;
   // Not from a derived ring. A host moves to a late ring at once, and may count from 1 again there.
   bool announced = true;
-  // When the directories were asked for it.
-  Time asked{};
+  // The key generation that the owner has proven, or 0. Unlike the signer's, it compares across
+  // periods.
+  std::uint32_t proven_generation = 0;
+  // Set once two directories have shown nothing later: when they were asked. Until then it may be
+  // one seat's word for superseded keys.
+  std::optional<Time> seconded;
 
   // Null if it cannot be read.
   const DescriptorContents* contents() const { return std::get_if<DescriptorContents>(&reading); }
@@ -41,7 +45,8 @@ struct LookupResult {
     kNotFound,
     kBadDescriptor,
     kNoQuorum,
-    // Only for kHint. Too few seats are up, and none has anything, so asking again would not help.
+    // Only for kHint and kPoll. Too few seats are up, and none has anything, so asking again would
+    // not help.
     kSeatsDown,
   };
   Outcome outcome = Outcome::kNoQuorum;
@@ -61,9 +66,11 @@ struct LookupRequest {
     kVisit,
     // Asks every seat, in both periods at once, and goes on for as long as a lookup may.
     kFetch,
-    // As kVisit, but it asks one seat with the others in reserve, and ends with kNoQuorum as soon
-    // as a seat counts and there are points to try.
+    // As kVisit, but it asks two seats with the others in reserve, and ends with kNoQuorum as soon
+    // as two count and there are points to try.
     kHint,
+    // The same with one seat, whose hint is therefore not seconded.
+    kPoll,
   };
   ServiceKey service;
   Purpose purpose = Purpose::kVisit;
@@ -85,6 +92,8 @@ struct LookupRequest {
   std::function<bool()> may_hedge = [] { return true; };
   // How long its caller has waited already, which counts towards its time.
   Duration waited{};
+
+  bool needs_quorum() const { return purpose == Purpose::kVisit || purpose == Purpose::kFetch; }
 };
 
 // What the searches of one lookup share.
@@ -116,10 +125,15 @@ class Search {
   // Whether to act on the hint yet. A seat that is catching up may show signing keys that have been
   // superseded, so its word waits a while for that of one that is sure.
   bool hint_is_ripe() const;
+  // Whether two directories have said that the period has nothing later than the hint. They must be
+  // sure seats, unless none can be or the search has ended without two.
+  bool seconds() const;
   // The seats have no quorum, or are very slow to give even a hint.
   bool desperate() const { return desperate_; }
-  // A directory has said that the ring's period is over.
-  bool period_over() const;
+  // So many directories have said that the ring's period is over.
+  bool period_over(std::size_t witnesses) const;
+  // Two, unless the arc has only one seat.
+  std::size_t witnesses() const { return std::clamp<std::size_t>(seating_.seats.size(), 1, 2); }
   // If k directories have said that it has expired: the latest period that k say has begun.
   std::optional<Period> present_period() const;
 
@@ -127,13 +141,17 @@ class Search {
   struct Asked {
     NodeId id;
     bool waiting = false;
-    // It showed an invalid descriptor.
+    bool in_reserve = false;
+    // It showed a valid descriptor, or an invalid one.
+    bool showed = false;
     bool lied = false;
     unsigned tries = 0;
     Time again_at;
     // Of its last valid answer.
     std::optional<wire::SeatStanding> standing;
     std::optional<Period> present;
+
+    bool has_ring() const { return standing && standing->announced; }
   };
   struct Tally {
     std::size_t votes = 0;
@@ -150,6 +168,8 @@ class Search {
   bool counts(const wire::SeatStanding& standing) const;
   Tally tally();
   std::size_t quorum() const;
+  std::size_t votes_wanted() const;
+  std::size_t votes_for_hint() const;
   bool persistent() const;
   std::vector<NodeId> seats_in_turn() const;
   Time ask_seats(Tally tally, bool all);

@@ -27,13 +27,34 @@ Calendar calendar_of(std::chrono::seconds period_length) {
 // As releases up to 0.3.0 stored them.
 struct FirstFormat {
   static constexpr std::string_view kFormat = "signing keys 1";
-  SigningKeys keys;
-  LH_FIELDS(keys.service, keys.period_length, keys.delegations)
+  struct Unproven {
+    Delegation it;
+    LH_FIELDS(it.signing_seed, it.certificate)
+  };
+  ServiceKey service;
+  std::chrono::seconds period_length{};
+  std::vector<Unproven> delegations;
+  LH_FIELDS(service, period_length, delegations)
+
+  SigningKeys with(const KeyTerms& terms) const {
+    SigningKeys keys{service, period_length, {}, terms};
+    for (const Unproven& each : delegations) keys.delegations.push_back(each.it);
+    return keys;
+  }
+};
+
+// As 0.4.0 did.
+struct SecondFormat {
+  static constexpr std::string_view kFormat = "signing keys 2";
+  FirstFormat keys;
+  KeyTerms terms;
+  LH_FIELDS(keys, terms)
 };
 
 std::optional<SigningKeys> restore_any_format(const Path& file) {
-  auto first = wire::restore_if_in_format<FirstFormat>(file);
-  return first ? std::move(first->keys) : wire::restore<SigningKeys>(file);
+  if (const auto first = wire::restore_if_in_format<FirstFormat>(file)) return first->with({});
+  const auto second = wire::restore_if_in_format<SecondFormat>(file);
+  return second ? second->keys.with(second->terms) : wire::restore<SigningKeys>(file);
 }
 
 }  // namespace

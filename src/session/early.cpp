@@ -47,6 +47,7 @@ std::optional<wire::Claim> EarlyData::claim() {
 }
 
 std::optional<Bytes> EarlyData::seal(const ClientHandshake& handshake, const wire::EarlyKey& key) {
+  if (!may_leave_()) return std::nullopt;
   // A point could otherwise offer a key of its own, which it would never erase.
   if (hellos_ != 1 || bytes_.empty() || stamp_ || link_key(key.signer) != handshake.intro_key() ||
       !verify(key.signer, kKeyLabel, signed_part(key), key.signature)) {

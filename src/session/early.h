@@ -15,9 +15,14 @@ namespace lh {
 // The client's side, for one visit.
 class EarlyData {
  public:
-  // `peek` gives what the application has sent so far.
-  EarlyData(Scheduler& scheduler, std::function<Bytes()> peek)
-      : scheduler_(scheduler), peek_(std::move(peek)), claimed_(scheduler.now()) {}
+  // `peek` gives what the application has sent so far. `may_leave` is asked later, on sealing.
+  EarlyData(
+      Scheduler& scheduler, std::function<Bytes()> peek,
+      std::function<bool()> may_leave = [] { return true; })
+      : scheduler_(scheduler),
+        peek_(std::move(peek)),
+        may_leave_(std::move(may_leave)),
+        claimed_(scheduler.now()) {}
 
   // Call it once for each hello of the visit, and put the result in.
   std::optional<wire::Claim> claim();
@@ -36,6 +41,7 @@ class EarlyData {
 
   Scheduler& scheduler_;
   std::function<Bytes()> peek_;
+  std::function<bool()> may_leave_;
   Bytes bytes_;
   wire::ClaimId id_;
   Time claimed_;

@@ -59,6 +59,13 @@ struct Retirement {
   bool operator==(const Retirement&) const = default;
 };
 
+// An extension of the body, by which a reader compares the signing keys of two periods.
+struct ProvenGeneration {
+  static constexpr ExtensionTag kTag = may_ignore(2);
+  GenerationProof proof;
+  LH_FIELDS(proof)
+};
+
 struct DescriptorBody {
   OneOf<Kind<0, OpenInstances>, Kind<1, LockedInstances>, Kind<2, Retirement>> instances;
   // A full body leaves out the zero that stands for none.

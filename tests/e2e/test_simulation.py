@@ -161,10 +161,10 @@ def test_the_first_byte_of_a_long_page_does_not_wait_for_the_rest_of_its_frame(t
 
 
 def test_hellos_ride_in_lookups_only_if_the_scenario_asks(tmp_path):
-    def median_wait(top):
+    def circuits_to_points(top):
         (tmp_path / "hellos.toml").write_text(top + TINY)
         run = simulate(tmp_path / "hellos.toml")
         assert run.returncode == 0, run.stderr
-        return json.loads(run.stdout)["groups"]["all"]["p50_s"]
+        return json.loads(run.stdout)["causes"]["client"]["introduction"]["handshakes"]
 
-    assert median_wait('hellos = "in-lookup"') < median_wait("") - 0.15
+    assert circuits_to_points('hellos = "in-lookup"') < 0.7 * circuits_to_points("")

@@ -21,7 +21,7 @@ struct KeyWatchTest : testing::Test {
     published[period] = {.period = period,
                          .reading = DescriptorContents{{{.id = listed}}},
                          .signer = {{generation}},
-                         .asked = network.scheduler.now()};
+                         .seconded = network.scheduler.now()};
   }
   std::unique_ptr<VisitPort> port(std::optional<Period> period) {
     const auto found = published.find(period.value_or(present));
@@ -77,13 +77,46 @@ TEST_F(KeyWatchTest, AnIdleSessionAsksOnlyWhenItIsUsedAgain) {
   EXPECT_EQ(network.lookups, 1);
 }
 
-TEST_F(KeyWatchTest, DirectoriesThatCannotBeAskedHoldItUpForThreeSeconds) {
+TEST_F(KeyWatchTest, DirectoriesThatCannotBeAskedConfirmNothingAndEndNothing) {
   network.has_capacity = false;
   return_after(5min);
-  run(2900ms);
+  run(1h);
   EXPECT_FALSE(watch.confirmed());
-  run(100ms);
+  EXPECT_FALSE(watch.superseded());
+}
+
+TEST_F(KeyWatchTest, OneSeatConfirmsNothingAndItAsksAgainAtAFallingRate) {
+  published.at(present).seconded.reset();
+  network.presence = LookupResult::Outcome::kNoQuorum;
+  run(10min);
+  EXPECT_FALSE(watch.confirmed());
+  EXPECT_TRUE(watch.unanswered());
+  EXPECT_LT(network.lookups, 45);
+  publish(present, 63, kMet);
+  run(31s);
   EXPECT_TRUE(watch.confirmed());
+}
+
+TEST_F(KeyWatchTest, ItsWordIsOnlyForTheKeysThatItAskedAbout) {
+  EXPECT_TRUE(watch.confirms(published.at(present)));
+  publish(Period{2}, 63, kMet);
+  published.at(Period{2}).seconded.reset();
+  EXPECT_FALSE(watch.confirms(published.at(Period{2})));
+  watch.follow(published.at(Period{2}), kMet);
+  EXPECT_FALSE(watch.confirmed());
+}
+
+TEST_F(KeyWatchTest, AQuorumThatHasNothingEndsItOnceItsDescriptorHasExpired) {
+  present = Period{2};
+  run(10min);
+  EXPECT_TRUE(watch.confirmed());
+  oldest = present;
+  network.absence = LookupResult::Outcome::kNoQuorum;
+  run(10min);
+  EXPECT_FALSE(watch.superseded());
+  network.absence = LookupResult::Outcome::kNotFound;
+  run(31s);
+  EXPECT_TRUE(watch.superseded());
 }
 
 // A thief may give its instance the id of the owner's.
@@ -112,9 +145,11 @@ TEST_F(KeyWatchTest, AnInstanceThatIsNotListedLastsUntilTheOldPeriodExpires) {
   run(30min);
   EXPECT_TRUE(watch.confirmed());
   oldest = present;
+  published.at(present).seconded.reset();
   network.presence = LookupResult::Outcome::kNoQuorum;
   run(KeyWatch::kLife);
-  EXPECT_TRUE(watch.confirmed());
+  EXPECT_FALSE(watch.superseded());
+  publish(present, 20, kOther);
   network.presence = LookupResult::Outcome::kFound;
   run(KeyWatch::kLife);
   EXPECT_TRUE(watch.superseded());

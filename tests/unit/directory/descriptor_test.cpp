@@ -5,6 +5,7 @@
 #include <set>
 
 #include "crypto/box.h"
+#include "crypto/key_generation.h"
 #include "wire/cell.h"
 #include "wire/codec.h"
 
@@ -53,6 +54,34 @@ TEST_F(DescriptorTest, ComesInTwoSizes) {
     EXPECT_EQ(bytes.size(), points <= kSmallPoints ? kSmallDescriptor : kLargeDescriptor);
     EXPECT_EQ(read(bytes), Reading(what));
   }
+}
+
+TEST_F(DescriptorTest, ProvesItsKeyGenerationAndStaysSmall) {
+  const ServiceKey service = identity.public_key();
+  const auto sealed_by = [&](const Delegation& keys, std::size_t points, const Readers& readers) {
+    return seal_descriptor(service, keys, 7, contents(points), readers, random);
+  };
+  const auto proven = [&](const Bytes& bytes) {
+    return proven_generation(check(bytes).value(), service);
+  };
+  const Delegation later = delegate(identity, period, 4h, {.number = 2});
+  const DhKey client(random.draw<Secret>());
+  for (const Readers& readers : {Readers(), Readers({client.public_key()})}) {
+    EXPECT_EQ(sealed_by(later, 3, readers).size(), kSmallDescriptor);
+    for (std::size_t points = 0; points <= kMostPoints; ++points) {
+      const Bytes bytes = sealed_by(later, points, readers);
+      EXPECT_EQ(proven(bytes), 2U);
+      EXPECT_EQ(std::get<DescriptorContents>(read(bytes, &client)).instances[0].points.size(),
+                points);
+    }
+  }
+  Delegation thief = delegation;
+  EXPECT_EQ(proven(sealed_by(thief, 3, {})), 0U);
+  thief.proof = later.proof;
+  EXPECT_EQ(proven(sealed_by(thief, 3, {})), 0U);
+  thief = delegate(identity, period, 4h, {.number = 1});
+  thief.proof->number = 2;
+  EXPECT_EQ(proven(sealed_by(thief, 3, {})), 0U);
 }
 
 TEST_F(DescriptorTest, FitsItsMessages) {

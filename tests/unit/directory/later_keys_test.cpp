@@ -1,6 +1,4 @@
 // Descriptors of two generations of signing keys, at the seats and in lookups.
-#include <gtest/gtest-spi.h>
-
 #include "scene.h"
 #include "wire/codec.h"
 
@@ -30,13 +28,13 @@ struct LaterKeys : testing::Test {
   void supersede() {
     for (const World::Node seat : std::span(seats).subspan(1)) EXPECT_TRUE(put(seat, owners));
   }
-  const World::Seen& hint_from_first_seat() {
+  const World::Seen& hint_from_first_seat(Lookup::Purpose purpose = Lookup::Purpose::kHint) {
     const wire::GetDescriptor get{{scene.period()}, scene.blinded(scene.period())};
     scene.fate = [this](const World::Message& message) {
       return World::Fate{.back = message.to == seats[0] ? 10ms : 200ms};
     };
     const auto& seen = scene.look_up({.service = scene.identity.public_key(),
-                                      .purpose = Lookup::Purpose::kHint,
+                                      .purpose = purpose,
                                       .first = {{get, scene.id(seats[0])}}});
     scene.outcome(seen);
     return seen;
@@ -76,7 +74,7 @@ TEST_F(LaterKeys, ASeatThatWasDownMisleadsNobodyAndThenCopiesThem) {
   EXPECT_EQ(early.hints[0].digest, descriptor_digest(owners));
 
   scene.run(10s);
-  const auto& late = hint_from_first_seat();
+  const auto& late = hint_from_first_seat(Lookup::Purpose::kPoll);
   EXPECT_EQ(late.took, 20ms);
   EXPECT_EQ(late.hints.at(0).digest, descriptor_digest(owners));
 }
@@ -88,11 +86,47 @@ TEST_F(LaterKeys, ASeatThatCannotStoreThemMisleadsNobody) {
   EXPECT_EQ(hint_from_first_seat().hints.at(0).digest, descriptor_digest(owners));
 }
 
-// A known issue: the promise is expected to fail.
-TEST_F(LaterKeys, ASureSeatThatLacksThemCanMisleadAFirstVisit) {
+TEST_F(LaterKeys, ASureSeatThatLacksThemCannotMisleadAFirstVisit) {
   supersede();
-  const Digest first = hint_from_first_seat().hints.at(0).digest;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(first, descriptor_digest(owners)), "first");
+  const auto& seen = hint_from_first_seat();
+  ASSERT_EQ(seen.hints.at(0).digest, descriptor_digest(stolen));
+  ASSERT_EQ(seen.seconded.size(), 1U);
+  EXPECT_EQ(seen.seconded[0].digest, descriptor_digest(owners));
+}
+
+TEST_F(LaterKeys, TheSilenceOfTheOtherSeatsSecondsNothing) {
+  supersede();
+  scene.fate = [this](const World::Message& message) {
+    return World::Fate{.held = message.to != seats[0]};
+  };
+  for (const auto purpose : {Lookup::Purpose::kHint, Lookup::Purpose::kVisit}) {
+    const auto& seen = scene.look_up({scene.identity.public_key(), purpose});
+    EXPECT_EQ(scene.outcome(seen), Scene::Outcome::kNoQuorum);
+    EXPECT_EQ(seen.hints.size(), 1U);
+    EXPECT_TRUE(seen.seconded.empty());
+  }
+}
+
+// Anyone with signing keys can put a descriptor on the spares.
+TEST_F(LaterKeys, SparesDoNotSecondWhileSeatsAreOnlySlow) {
+  supersede();
+  for (World::Node relay = 0; relay < scene.options.relays; ++relay) put(relay, stolen);
+  scene.fate = [this](const World::Message& message) {
+    return World::Fate{.back = std::ranges::count(seats, message.to) > 0 ? 5s : 10ms};
+  };
+  const auto& seen = scene.visit();
+  scene.outcome(seen);
+  ASSERT_EQ(seen.hints.at(0).digest, descriptor_digest(stolen));
+  EXPECT_EQ(seen.seconded.at(0).digest, descriptor_digest(owners));
+}
+
+TEST_F(LaterKeys, SeatsThatCannotBeSureStillSecondAVisit) {
+  supersede();
+  for (const World::Node seat : seats) scene.crash(seat);
+  for (const World::Node seat : std::span(seats).first(2)) scene.restart(seat, 0);
+  const auto& seen = scene.visit();
+  EXPECT_EQ(scene.outcome(seen), Scene::Outcome::kNoQuorum);
+  EXPECT_EQ(seen.seconded.at(0).digest, descriptor_digest(owners));
 }
 
 TEST_F(LaterKeys, AFastClockDoesNotLeadToWhatWasPublishedAhead) {
@@ -108,10 +142,18 @@ TEST_F(LaterKeys, AFastClockDoesNotLeadToWhatWasPublishedAhead) {
   scene.restart_client(scene.newest());
   ASSERT_EQ(scene.rings(scene.client).view().periods(), (std::vector{present, next(present)}));
 
-  const auto& seen = scene.look_up({scene.identity.public_key(), Lookup::Purpose::kHint});
-  scene.outcome(seen);
-  ASSERT_EQ(seen.hints.size(), 1U);
-  EXPECT_EQ(seen.hints[0].digest, descriptor_digest(owners));
+  // Nor does one seat's word that the period is over.
+  scene.tamper = [this](World::Node relay, wire::DirectoryReply& reply) {
+    if (relay == seats[0]) std::get<wire::Shown>(reply).standing.period_over = true;
+  };
+  const LookupRequest::First first{{{present}, scene.blinded(present)}, scene.id(seats[0])};
+  for (const auto purpose : {Lookup::Purpose::kHint, Lookup::Purpose::kVisit}) {
+    const auto& seen =
+        scene.look_up({.service = scene.identity.public_key(), .purpose = purpose, .first = first});
+    scene.outcome(seen);
+    ASSERT_EQ(seen.hints.size(), 1U);
+    EXPECT_EQ(seen.hints[0].digest, descriptor_digest(owners));
+  }
 }
 
 TEST_F(LaterKeys, AnOldRosterDoesNotLeadToWhatWasPutOnTheDerivedRing) {

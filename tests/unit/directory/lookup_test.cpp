@@ -35,7 +35,7 @@ TEST(Lookup, AVisitAsksFourSeatsOnce) {
 
 TEST(Lookup, AHintNeedsOneSeatButAbsenceAQuorum) {
   Scene scene;
-  const LookupRequest request{scene.identity.public_key(), Lookup::Purpose::kHint};
+  const LookupRequest request{scene.identity.public_key(), Lookup::Purpose::kPoll};
   std::size_t answering = 3;
   scene.fate = [&](const World::Message& message) {
     const auto seats = scene.seats();

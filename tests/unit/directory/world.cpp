@@ -208,7 +208,11 @@ const World::Seen& World::look_up(LookupRequest request) {
   const Period asked = calendar().period_at(rings(client).view().now());
   seen.lookup = std::make_unique<Lookup>(scheduler, random, rings(client), courier(client),
                                          std::move(request));
-  seen.lookup->on_hint = [&seen](const Fetched& hint) { seen.hints.push_back(hint); };
+  seen.lookup->on_hint = [&seen](const Fetched& hint) {
+    seen.hints.push_back(hint);
+    if (hint.seconded) seen.seconded.push_back(hint);
+  };
+  seen.lookup->on_seconded = [&seen](const Fetched& hint) { seen.seconded.push_back(hint); };
   seen.lookup->on_done = [=, this, &seen, owed = acknowledged_,
                           start = scheduler.now()](const LookupResult& result) {
     seen.result = result;

@@ -141,6 +141,8 @@ class World {
 
   struct Seen {
     std::vector<Fetched> hints;
+    // Those that an application's bytes may go by.
+    std::vector<Fetched> seconded;
     std::optional<LookupResult> result;
     Duration took{};
     std::unique_ptr<Lookup> lookup;

@@ -14,6 +14,12 @@ namespace {
 using testing::HasSubstr;
 using testing::Optional;
 
+struct Unproven {
+  Secret seed;
+  Certificate certificate;
+  LH_FIELDS(seed, certificate)
+};
+
 struct Signing : testing::Test {
   static constexpr auto kDay = 24h;
   const IdentityKey identity{Secret::generate()};
@@ -56,13 +62,23 @@ TEST_F(Signing, TheFileLacksTheIdentityAndIsNeverOverwritten) {
   EXPECT_THROW(SigningKeys::load(file), UsageError);
 }
 
-TEST_F(Signing, TheFirstFormatOpensAsGenerationZero) {
+TEST_F(Signing, EarlierFormatsOpen) {
   const TempFolder folder;
   Bytes body = wire::encode(keys.service);
   append(body, wire::encode(keys.period_length));
-  append(body, wire::encode(keys.delegations));
+  std::vector<Unproven> delegations;
+  delegations.reserve(keys.delegations.size());
+  for (const Delegation& it : keys.delegations)
+    delegations.push_back({it.signing_seed, it.certificate});
+  append(body, wire::encode(delegations));
   replace_file(folder / "a.signing", wire::frame_stored("signing keys 1", body));
   EXPECT_EQ(wire::encode(SigningKeys::load(folder / "a.signing").value()), wire::encode(keys));
+
+  SigningKeys later = keys;
+  later.terms = {{3, {7}}, wire::Retirement()};
+  append(body, wire::encode(later.terms));
+  replace_file(folder / "a.signing", wire::frame_stored("signing keys 2", body));
+  EXPECT_EQ(wire::encode(SigningKeys::load(folder / "a.signing").value()), wire::encode(later));
 }
 
 TEST_F(Signing, ALedgerIsForOneKey) {

@@ -60,8 +60,9 @@ class Sink final : public Pipe {
 enum class Way : std::uint8_t { kPlain, kRiding, kPrivate, kShared };
 
 struct StolenKeys : testing::TestWithParam<Way> {
-  explicit StolenKeys(std::chrono::seconds period = 4h)
-      : cast(Scenario::parse(fmt::format(kNetwork, period.count()), "network"),
+  explicit StolenKeys(std::chrono::seconds period = 4h, int periods = 20)
+      : periods_signed(periods),
+        cast(Scenario::parse(fmt::format(kNetwork, period.count()), "network"),
              setting("LH_FIRST_SEED", 1)) {
     const Acting acting(client.node);
     identity.emplace(Secret::generate());
@@ -98,7 +99,7 @@ struct StolenKeys : testing::TestWithParam<Way> {
     const WallTime now = client.process->wall();
     wire::save(service_file(kState, "site", ".signing"),
                SigningKeys::make(*identity, cast.network.parameters.period, now,
-                                 20 * cast.network.parameters.period, terms));
+                                 periods_signed * cast.network.parameters.period, terms));
     Tally& tally = &host == &thief ? at_thief : at_owner;
     const BuiltIn backend = [&tally](const auto&...) { return std::make_unique<Sink>(tally); };
     return {
@@ -122,13 +123,25 @@ struct StolenKeys : testing::TestWithParam<Way> {
     EXPECT_LT(run_until([&] { return status(owner)["revision"] > 0; }), 30s);
   }
 
+  // The relays that have acknowledged that host's descriptor.
+  std::vector<Member*> seats_of(const Member& host) {
+    const Json ids = status(host)["acknowledged_by"];
+    std::vector<Member*> seats;
+    for (Member& member : cast.members) {
+      if (member.node.role != Role::kRelay) continue;
+      const Acting acting(member.node);
+      if (std::ranges::count(ids, member.program->status()["id"]) > 0) seats.push_back(&member);
+    }
+    return seats;
+  }
+
   // Each visitor has a session and a cache of its own. Returns the wait for its byte to arrive.
   Duration visit(std::uint8_t visitor, bool stays = false) {
     const auto outcomes = [this] { return at_thief.bytes + at_owner.bytes + failures.size(); };
     const std::size_t before = outcomes();
     client.process->defer([=, this] {
       Visitor who{{{visitor}}, identity->public_key()};
-      if (GetParam() == Way::kPrivate) who.own_key = client_key->secret().bytes;
+      if (GetParam() == Way::kPrivate && brings_key) who.own_key = client_key->secret().bytes;
       Call& call = *calls.emplace_back(inside<Client>(client).connect({who, 80}));
       call.early_bytes = [this] { return Bytes(sends_at_once ? 1 : 0); };
       call.on_failed = [this](const Failure& failure) { failures.push_back(failure); };
@@ -146,6 +159,7 @@ struct StolenKeys : testing::TestWithParam<Way> {
     return took;
   }
 
+  const int periods_signed;
   Tally at_thief, at_owner, at_client;
   Cast cast;
   Director director{cast, false};
@@ -156,6 +170,7 @@ struct StolenKeys : testing::TestWithParam<Way> {
   std::optional<DhKey> client_key;
   std::vector<std::unique_ptr<Call>> calls;
   bool sends_at_once = true;
+  bool brings_key = true;
   Sink* last_opened = nullptr;
   std::vector<Failure> failures;
 };
@@ -204,6 +219,61 @@ TEST_P(StolenKeys, VisitorsWhoKnewTheThiefLeaveItWithinTwoMinutes) {
   for (const Who who : {kCached, kIdle, kStreaming}) visit(who);
   EXPECT_EQ(at_thief.bytes, 3U);
   EXPECT_EQ(at_owner.bytes, 3U);
+}
+
+TEST_P(StolenKeys, ASeatThatKeepsTheThiefsDescriptorGetsItNoByte) {
+  constexpr std::uint8_t kVisitors = 50;
+  seats_of(thief).at(0)->node.sabotage.ignores_descriptors = true;
+  take_back();
+  run_for(5s);
+  for (std::uint8_t who = 0; who < kVisitors; ++who) visit(who);
+  EXPECT_EQ(at_thief.bytes, 0U);
+  EXPECT_EQ(at_owner.bytes, kVisitors);
+}
+
+// No seat's answer counts, though every relay is well.
+TEST_P(StolenKeys, WithNoWordFromTheSeatsNoConnectionIsMadeAndNoStreamCut) {
+  visit(0, true);
+  client.node.sabotage.ignores_descriptors = true;
+  run_for(5min);
+  visit(0);
+  EXPECT_EQ(at_thief.bytes, 1U);
+  EXPECT_EQ(failures.size(), 1U);
+  for (const Failure& failure : failures) EXPECT_EQ(failure.fault, Fault::kNoQuorum);
+  EXPECT_EQ(at_client.open, 1);
+  client.node.sabotage.ignores_descriptors = false;
+  EXPECT_LT(visit(0), 3s);
+  EXPECT_EQ(at_thief.bytes, 2U);
+}
+
+TEST_P(StolenKeysInShortPeriods, AVisitorWhoHasMetLaterKeysNeverGoesBack) {
+  take_back();
+  run_for(5s);
+  visit(0);
+  ASSERT_EQ(at_owner.bytes, 1U);
+  kill(owner);
+  run_for(6min);
+  visit(0);
+  EXPECT_EQ(at_thief.bytes, 0U);
+  ASSERT_EQ(failures.size(), 1U);
+  EXPECT_EQ(failures[0].fault, Fault::kBadDescriptor);
+  start(owner, {{.number = 2}});
+  run_for(30s);
+  visit(0);
+  EXPECT_EQ(at_owner.bytes, 2U);
+}
+
+struct KeysThatRunOut : StolenKeys {
+  KeysThatRunOut() : StolenKeys(2min, 1) {}
+};
+
+TEST_P(KeysThatRunOut, EndASessionThatHasAStreamOpen) {
+  visit(0, true);
+  ASSERT_EQ(at_client.open, 1);
+  run_for(4min + 30s + KeyWatch::kLife);
+  EXPECT_EQ(at_client.open, 0);
+  visit(0);
+  EXPECT_EQ(at_thief.bytes, 1U);
 }
 
 struct OwnKeys : StolenKeys {
@@ -279,9 +349,24 @@ TEST_P(KeysThatStandInShortPeriods, AStreamOutlastsRollovers) {
   EXPECT_EQ(at_client.open, 1);
 }
 
+TEST_P(KeysThatStandInShortPeriods, AStreamOutlastsTheClientKeyThatOpenedIt) {
+  brings_key = false;
+  client.process->defer(
+      [this] { store_client_key(kState, identity->public_key(), client_key->secret()); });
+  visit(0, true);
+  client.process->defer([this] {
+    // No key can be found without it.
+    remove_file(Path(kState) / "keys" / "salt");
+    EXPECT_FALSE(load_client_key(kState, identity->public_key()).key);
+  });
+  run_for(7min);
+  EXPECT_EQ(at_client.open, 1);
+}
+
 auto every_way() { return testing::Values(Way::kPlain, Way::kRiding, Way::kPrivate, Way::kShared); }
 INSTANTIATE_TEST_SUITE_P(EveryWay, StolenKeys, every_way());
 INSTANTIATE_TEST_SUITE_P(EveryWay, StolenKeysInShortPeriods, every_way());
+INSTANTIATE_TEST_SUITE_P(EveryWay, KeysThatRunOut, every_way());
 INSTANTIATE_TEST_SUITE_P(EveryWay, OwnKeys, every_way());
 INSTANTIATE_TEST_SUITE_P(OneWay, KeysThatStand, testing::Values(Way::kPlain));
 INSTANTIATE_TEST_SUITE_P(OneWay, KeysThatStandInShortPeriods, testing::Values(Way::kPrivate));
