@@ -38,11 +38,22 @@ bool StallCheck::forget_queue(const NodeId& guard) {
   return scheduler_.now() < std::exchange(record_of(guard).queued_until, {});
 }
 
+// A dial backs off as a link does, and only the other guards' links show the line that it met.
+std::optional<NodeId> StallCheck::queued_link(const NodeId& guard) const {
+  const auto has_queue = [this](const NodeId& id) { return links_.load(id).queue >= kLeastQueue; };
+  if (links_.quickest(guard)) return has_queue(guard) ? std::optional(guard) : std::nullopt;
+  for (const auto& [other, record] : records_) {
+    if (has_queue(other)) return other;
+  }
+  return std::nullopt;
+}
+
 void StallCheck::blame_unless_stalled(const Peer& guard, Task blame) {
-  if (links_.load(guard.id).queue < kLeastQueue) return blame();
+  const auto queued = queued_link(guard.id);
+  if (!queued) return blame();
   Timer& second_dial = record_of(guard.id).second_dial;
   if (second_dial.running()) return second_dial.start_at(second_dial.deadline(), std::move(blame));
-  second_dial.start(patience(links_.quickest(guard.id).value_or(0s)), std::move(blame));
+  second_dial.start(patience(links_.quickest(*queued).value_or(0s)), std::move(blame));
   links_.probe_afresh(guard, lifetime_.guard([this, id = guard.id](bool alive) {
     if (alive && record_of(id).second_dial.running()) note_queue(id);
   }));

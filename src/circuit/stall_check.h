@@ -41,6 +41,7 @@ class StallCheck {
 
   Record& record_of(const NodeId& guard);
   void note_queue(const NodeId& guard);
+  std::optional<NodeId> queued_link(const NodeId& guard) const;
 
   Scheduler& scheduler_;
   Links& links_;

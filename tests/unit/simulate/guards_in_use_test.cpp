@@ -48,6 +48,18 @@ class GuardsInUse : public testing::Test {
     const NodeId id = pins.guards_of(colour_of(cast_->services.at(0).address)).pins.at(place).id;
     return *std::ranges::find_if(cast_->members, [&](auto& it) { return it.history.id == id; });
   }
+  void lose_packets_under_load(Duration losses, std::uint64_t seed) {
+    scenario_.traffic[0].sizes = {1'000'000};
+    scenario_.traffic[0].rate = 1;
+    scenario_.machines[2].hardware.longest_queue = 250ms;
+    start(seed);
+    host().machine.set_line({.up_mbit = 2});
+    cast_->fabric.run_until(cast_->zero + 8s);
+    host().machine.cut();
+    cast_->fabric.run_until(cast_->zero + 8s + losses);
+    host().machine.mend();
+    cast_->fabric.run_until(cast_->zero + 20s);
+  }
   Json finish() {
     cast_->fabric.run_until(director_->end());
     return report(*cast_)["groups"]["all"];
@@ -128,18 +140,17 @@ TEST_F(GuardsInUse, DownloadsThatFillALongQueueOnTheHostsLineDoNotMoveIt) {
 // The cut stands for a run of losses in a full queue, which chance seldom gives. After it the line
 // is clear, while TCP goes on waiting.
 TEST_F(GuardsInUse, AConnectionThatBacksOffOnALoadedLineDoesNotMoveIt) {
-  scenario_.traffic[0].sizes = {1'000'000};
-  scenario_.traffic[0].rate = 1;
-  scenario_.machines[2].hardware.longest_queue = 250ms;
   for (const Duration losses : {1500ms, 2000ms, 2500ms}) {
-    start(1);
-    host().machine.set_line({.up_mbit = 2});
-    cast_->fabric.run_until(cast_->zero + 8s);
-    host().machine.cut();
-    cast_->fabric.run_until(cast_->zero + 8s + losses);
-    host().machine.mend();
-    cast_->fabric.run_until(cast_->zero + 20s);
+    lose_packets_under_load(losses, 1);
     EXPECT_THAT(log_, testing::IsEmpty()) << losses / 1ms;
+  }
+}
+
+// In about half the runs the first standby is dialled while packets are lost, and the second after.
+TEST_F(GuardsInUse, AStandbyWhoseDialBacksOffOnALoadedLineIsNotBlamed) {
+  for (std::uint64_t seed = 2; seed <= 8; ++seed) {
+    lose_packets_under_load(2500ms, seed);
+    EXPECT_THAT(log_, testing::IsEmpty()) << seed;
   }
 }
 
