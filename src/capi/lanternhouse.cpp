@@ -337,7 +337,7 @@ int lh_key_store(lh_node* node, const char* address, const char* secret_key, lh_
 int lh_key_forget(lh_node* node, const char* address) {
   return run([&] {
     find(node)->await([service = read_address(address)](Engine& engine, const DiskDone& done) {
-      engine.keyring().forget(service, [done](auto& failure, bool /*had_one*/) { done(failure); });
+      engine.keyring().forget(service, [done](auto& failure, auto /*erasure*/) { done(failure); });
     });
   });
 }

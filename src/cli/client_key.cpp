@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
+#include "base/log.h"
 #include "cli/commands.h"
 #include "control/ask.h"
 #include "crypto/address.h"
@@ -30,13 +31,12 @@ std::optional<Secret> read_import(const Arguments& arguments) {
   return secret;
 }
 
-int export_key(const Path& state, const ServiceKey& service, const Setting& file) {
+Json export_key(const Path& state, const ServiceKey& service, const Setting& file) {
   const auto [key, failed] = load_client_key(state, service);
   if (failed) throw Error("the key cannot be read");
   if (!key) throw Error("no key is stored for that address");
   if (!create_key(file.path(), kClientKeyKind, key->secret())) file.fail("that file exists");
-  print_line(format_client_key(key->public_key()));
-  return 0;
+  return {{"key", format_client_key(key->public_key())}};
 }
 
 // What a running client would answer.
@@ -48,11 +48,23 @@ Json change_folder(const Path& state, const ServiceKey& service, bool forgets,
   return {{"key", format_client_key(store_client_key(state, service, wanted).public_key())}};
 }
 
+std::string describe_change(const Json& done) {
+  if (done.contains("ephemeral"))
+    log::warning(
+        "this key is ephemeral, and is lost when the client stops; for a stored one, --forget it "
+        "first");
+  if (done.contains("key")) return done["key"];
+  if (done.value("stored_left", false))
+    return "The ephemeral key is forgotten. The stored one is in use again; --forget erases it.";
+  return done["forgotten"] == true ? "The key is forgotten." : "There was no key to forget.";
+}
+
 int change_key(const Arguments& arguments) {
   const ServiceKey service = require_address(arguments["address"].text());
   const Path state = arguments["state"].path();
   require_one_action(arguments);
-  if (const Setting* file = arguments.find("export")) return export_key(state, service, *file);
+  if (const Setting* file = arguments.find("export"))
+    return print_answer(arguments, export_key(state, service, *file), describe_change);
   const auto wanted = read_import(arguments);
   Json request{{"command", "key"}, {"address", format_address(service)}};
   if (wanted) request["secret"] = to_hex(wanted->bytes);
@@ -65,10 +77,7 @@ int change_key(const Arguments& arguments) {
     if (arguments.flag("ephemeral")) throw Error("--ephemeral needs a running client");
     answer = change_folder(state, service, arguments.flag("forget"), wanted);
   }
-  return print_answer(arguments, answer, [](const Json& done) -> std::string {
-    if (done.contains("key")) return done["key"];
-    return done["forgotten"] == true ? "The key is forgotten." : "There was no key to forget.";
-  });
+  return print_answer(arguments, answer, describe_change);
 }
 
 }  // namespace

@@ -49,6 +49,8 @@ void Keyring::store(const ServiceKey& service, const std::optional<Secret>& want
       loop_, [=, state = state_] { *key = store_client_key(state, service, wanted); },
       lifetime_.guard([=, this](const std::optional<std::string>& failure) {
         stored_.note(service, {*key, failure.has_value()});
+        if (*key && holds(service) && held_.at(service).secret() == (*key)->secret())
+          held_.erase(service);
         done(failure, *key ? (*key)->public_key() : DhPublic{});
       }));
 }
@@ -63,13 +65,19 @@ DhPublic Keyring::hold(const ServiceKey& service, const std::optional<Secret>& w
 }
 
 void Keyring::forget(const ServiceKey& service, const Forgotten& done) {
-  const auto had_one = std::make_shared<bool>(held_.erase(service) > 0);
+  if (held_.erase(service) > 0) {
+    ++changes_[service];
+    return find(service, [done](const std::optional<DhKey>& stored) {
+      done(std::nullopt, {.had_one = true, .stored_left = stored.has_value()});
+    });
+  }
+  const auto had_one = std::make_shared<bool>();
   run_on_disk(
-      loop_, [=, state = state_] { *had_one |= forget_client_key(state, service); },
+      loop_, [=, state = state_] { *had_one = forget_client_key(state, service); },
       lifetime_.guard([=, this](const std::optional<std::string>& failure) {
         ++changes_[service];
         stored_.note(service, {.failed = failure.has_value()});
-        done(failure, *had_one);
+        done(failure, {.had_one = *had_one});
       }));
 }
 

@@ -15,7 +15,11 @@ class Keyring {
  public:
   using Found = std::function<void(const std::optional<DhKey>&)>;
   using Added = std::function<void(const std::optional<std::string>& failure, const DhPublic&)>;
-  using Forgotten = std::function<void(const std::optional<std::string>& failure, bool had_one)>;
+  struct Erasure {
+    bool had_one = false;
+    bool stored_left = false;
+  };
+  using Forgotten = std::function<void(const std::optional<std::string>& failure, Erasure)>;
 
   Keyring(Loop& loop, const Path& state);
 
@@ -26,6 +30,8 @@ class Keyring {
   // The same without the disk. The key comes before a stored one. Both throw Error if another
   // than `wanted` is held.
   DhPublic hold(const ServiceKey& service, const std::optional<Secret>& wanted);
+  bool holds(const ServiceKey& service) const { return held_.contains(service); }
+  // Only the key in use: one that is held, or else the stored one.
   void forget(const ServiceKey& service, const Forgotten& done);
 
   // Rises whenever one of those may have changed that service's key. A session that was opened

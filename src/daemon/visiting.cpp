@@ -113,12 +113,17 @@ void answer_keys(ControlServer& control, Keyring& keyring) {
     const bool ephemeral = request.value("ephemeral", false);
     if (request.value("forget", false)) {
       if (wanted || ephemeral) throw UsageError("forget: goes with nothing but the address");
-      return keyring.forget(*service, [reply](const auto& failure, bool had_one) {
-        failure ? reply.fail("failed", *failure) : reply.send({{"forgotten", had_one}});
+      return keyring.forget(*service, [reply](const auto& failure, Keyring::Erasure erasure) {
+        failure
+            ? reply.fail("failed", *failure)
+            : reply.send({{"forgotten", erasure.had_one}, {"stored_left", erasure.stored_left}});
       });
     }
-    const Keyring::Added answer = [reply](const auto& failure, const DhPublic& key) {
-      failure ? reply.fail("failed", *failure) : reply.send({{"key", format_client_key(key)}});
+    const Keyring::Added answer = [=, &keyring](const auto& failure, const DhPublic& key) {
+      if (failure) return reply.fail("failed", *failure);
+      Json added{{"key", format_client_key(key)}};
+      if (!ephemeral && keyring.holds(*service)) added["ephemeral"] = true;
+      reply.send(added);
     };
     if (ephemeral) return answer(std::nullopt, keyring.hold(*service, wanted));
     keyring.store(*service, wanted, answer);

@@ -1,5 +1,7 @@
 """`client key`, and services that admit any key."""
 
+import json
+
 import pytest
 from harness import Host, SocksError, echo, read_exactly, run
 from test_anonymity import address_forms, files_holding
@@ -39,6 +41,10 @@ def test_a_service_is_told_whichever_key_its_visitor_has_now(lab, network):
     assert key(elsewhere, address, "--export", file) == made
     assert key(client.state, address, "--import", file) == made
     assert seen() == made
+    assert key(client.state, address, "--ephemeral") == seen() != made
+    assert "is ephemeral" in run("client", "key", "--state", client.state, address).stderr
+    assert "stored one is in use" in key(client.state, address, "--forget")
+    assert seen() == made
     client.stop()
     assert files_holding(address_forms(address), client.state) == []
     names = [{file.name for file in each.glob("keys/*")} for each in (client.state, elsewhere)]
@@ -58,7 +64,7 @@ def test_a_key_is_never_replaced_or_stored_unasked(lab):
     key(one, address, "--ephemeral", status=1)
     assert not list(one.iterdir())
     first, second = key(one, address), key(other, address)
-    key(one, address, "--export", file)
+    assert json.loads(key(one, address, "--export", file, "--json")) == {"key": first}
     key(other, address, "--export", file, status=2)
     key(other, address, "--import", file, status=1)
     key(other, address, "--import", file, "--forget", status=2)
