@@ -114,11 +114,9 @@ class Tenure {
         metrics_name_(metrics_address ? metrics_address->to_string() : ""),
         lender_(daemon,
                 {.terms = [&, this]() -> Json {
-                   return {{"services", standing_of(host)},
-                           {"drain_ms", given.drain / 1ms},
-                           {"added", control.bequest()},
-                           {"metrics", metrics_name_},
-                           {"take-over", given.takes_over}};
+                   return {{"services", standing_of(host)}, {"drain_ms", given.drain / 1ms},
+                           {"added", control.bequest()},    {"host-id", to_hex(host.id().bytes)},
+                           {"metrics", metrics_name_},      {"take-over", given.takes_over}};
                  },
                  .metrics = [this] { return metrics_ ? metrics_->descriptor() : -1; },
                  .needs_restart = [&] { return arguments.needs_restart(Reloadable::options()); }}) {
@@ -175,6 +173,10 @@ int serve(const Arguments& arguments) {
   // A take-over that was asked for before has been done, and another host may have made one since.
   const bool keeps_place = loan.lender && (!given.takes_over || loan.terms.at("take-over") == true);
   for (ServiceConfig& service : options.services) service.replaces = keeps_place;
+  // The folder's own may have changed since the running host started, as by a chmod.
+  if (loan.terms.contains("host-id"))
+    options.id =
+        read_secret({.value = loan.terms["host-id"].get<std::string>(), .origin = "host-id"});
   options.on_trial = static_cast<bool>(loan.lender);
   daemon.watch_disk();
   node::Node node(daemon.loop(), daemon.state(), settings);

@@ -1,7 +1,5 @@
 #include "service/membership.h"
 
-#include <limits>
-
 #include "directory/instances.h"
 #include "wire/codec.h"
 
@@ -11,10 +9,6 @@ namespace {
 using Liveness = Membership::Liveness;
 using Sibling = Membership::Sibling;
 using wire::Fitness;
-
-constexpr std::int64_t kMiddleRank = std::int64_t{1} << 31;
-// A host that replaces its last run ranks one above that, and must not pass another by doing so.
-constexpr std::int64_t kRankStep = 4096;
 
 bool is_leaving(const wire::Priority& priority) { return priority.fitness == Fitness::kLeaving; }
 
@@ -123,37 +117,6 @@ void Membership::set_priority(const wire::Priority& priority) {
   if (std::exchange(self_.priority, priority) == priority) return;
   edit();
   claimed_at_ = edition_;
-}
-
-void Membership::choose_rank() {
-  std::int64_t lowest = kMiddleRank + kRankStep;
-  std::int64_t highest = kMiddleRank;
-  std::optional<std::int64_t> last_run;
-  for (const auto& [id, sibling] : siblings_) {
-    if (sibling.priority.preferred != self_.priority.preferred) continue;
-    const std::int64_t rank = sibling.priority.rank;
-    lowest = std::min(lowest, rank);
-    highest = std::max(highest, rank);
-    if (id.host == self_.id.host) last_run = std::max(last_run.value_or(0), rank);
-  }
-  std::int64_t rank = lowest - kRankStep;
-  if (precedence_ == Precedence::kTakeOver) rank = highest + kRankStep;
-  if (replaces_ && last_run) rank = *last_run + (self_.priority.shared ? 0 : 1);
-  wire::Priority priority = self_.priority;
-  priority.rank = std::clamp<std::int64_t>(rank, 0, std::numeric_limits<std::uint32_t>::max());
-  set_priority(priority);
-}
-
-// Or a host that stands by could rank between two that share, and keep the lower from serving.
-void Membership::join_shared_rank() {
-  const auto order = [](const wire::Priority& it) { return std::pair(it.rank, it.shared); };
-  wire::Priority best = self_.priority;
-  for (const auto& [id, sibling] : siblings_) {
-    if (sibling.priority.preferred == best.preferred && order(sibling.priority) > order(best))
-      best = sibling.priority;
-  }
-  best.fitness = self_.priority.fitness;
-  if (self_.priority.shared && best.shared) set_priority(best);
 }
 
 void Membership::note_absence(bool was_long) {

@@ -146,6 +146,7 @@ class Membership {
   void edit();
   void set_priority(const wire::Priority& priority);
   void choose_rank();
+  std::size_t others_above(std::int64_t rank) const;
   void join_shared_rank();
   bool learn(const Instance& entry);
   bool review_record();

@@ -73,6 +73,20 @@ def test_the_old_process_finishes_its_streams_and_then_writes_nothing(site, old,
     assert (old.state / "guards").read_bytes() == guards
 
 
+def test_it_keeps_its_place_before_another_host_though_the_folders_files_were_touched(
+    site, old, client
+):
+    other = site.start("other")
+    eventually(lambda: service_of(other).get("standing_by"), "the second host to stand by")
+    eventually(lambda: len(service_of(old)["instances"]) == 2)
+    run("publish", "--state", old.state)
+    (old.state / "host-id").chmod(0o600)
+    new = site.replace(old, "new")
+    in_place(new)
+    assert not service_of(new).get("standing_by")
+    assert visit(client, site.address).by == "new"
+
+
 def test_with_no_host_running_it_simply_starts(site, old, client):
     old.kill()
     assert site.replace(old, "new").address == site.address

@@ -244,6 +244,31 @@ TEST_F(MembershipTest, AReplacementTakesThePlaceOfItsLastRun) {
   EXPECT_EQ(order(), "4 1 3 2");
 }
 
+TEST_F(MembershipTest, NoReplacementPassesAHostThatStartedAtTheSameMoment) {
+  ServiceConfig replacing = kPlain;
+  replacing.replaces = true;
+  Membership& one = add(kPlain, 7);
+  Membership& other = add(kPlain, 8);
+  for (Membership* next : {&one, &other, &one, &other}) step(*next);
+  settle();
+  ASSERT_EQ(one.self().priority, other.self().priority);
+  ASSERT_EQ(roles(), "-S");
+  for (const std::uint32_t host : {7, 8, 7, 7, 7}) {
+    start(replacing, host);
+    EXPECT_EQ(tiers(descriptor).at(0).at(0).id.host, 8U);
+  }
+  EXPECT_EQ(roles(), "---S---");
+}
+
+TEST_F(MembershipTest, ANewcomerThatSharesDoesNotInheritADeadHostsRank) {
+  const Membership& dead = start(kShared);
+  Membership& second = start(kPlain);
+  silent.insert(&dead);
+  watch(second, dead);
+  start(kShared);
+  EXPECT_EQ(roles(), "xS-");
+}
+
 TEST_F(MembershipTest, OneThatTakesOverIsInTheDescriptorBeforeTheOtherStops) {
   const Membership& first = start(kPlain);
   Membership& second = add(kTakeOver);
