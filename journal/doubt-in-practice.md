@@ -25,7 +25,7 @@ Ten of the local doubts are curl over TLS 1.3 to a server that closes after its 
 | An upload that `receive` refused and dropped was a doubt, and in 0.3.0 a success | A loss resets the stream, which would cut the refusal | It is a loss once the refusal has gone out. Stray bytes after a request for a file stay a doubt, so that the download is not cut |
 | [Retries](bugs/run-fails-after-retry.md) were misjudged both ways | Only first writes were compared | Whole requests are |
 
-A refused upload that fits `receive`'s first read has been read, and still exits 0. Only the answer tells of that refusal.
+A refused upload that fits `receive`'s first read still exited 0, [until 0.4.1](bugs/refused-upload-exits-0.md).
 
 ## Evidence that would remove a doubt
 

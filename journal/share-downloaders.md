@@ -56,14 +56,14 @@ One of each pair must be served, and the other refused. These designs use no nam
 | Redirect every request to the tagged name, and refuse ranges on the plain one | `curl --fail -O` follows no redirect: it saves an empty file, and exits 0 |
 | Refuse `N-LAST` from unknown programs, as `N-` is | It fails the last part of every unknown program's fresh download, to save the few that resume that way |
 
+The last of those was built after all, for 0.4.1: a loud failure is better than a mixed file.
+
 A true `curl -C -` under the plain name is refused for the same reason. After one cut download, resuming that part and resuming an older copy of the same length are the same
 request with the same history.
 
 ## A second mirror
 
-Run again after a file was rewritten at the same size, `rclone copy` and lftp's `mirror` keep the old one and exit 0. `wget -m` fetches it. They go by dates, and `share` sends none.
-A made-up date that rises with each version would cure those two. But it starts afresh with each `share`, and `wget -m` would then be the one to keep an old file. The time at which a version
-was first asked for would show the host's clock, and when others came. So the guide names the flags that copy everything.
+rclone and lftp go by dates, and so are given [made-up ones](bugs/second-mirror-keeps-old-file.md).
 
 Two oddities of names are left to the programs. lftp's `mirror` passes over one that begins with `~`, also from Python's server and however the link is written. `wget -r` saves `a%20b` as `a b`.
 

@@ -18,9 +18,9 @@ file on the visitor's disk.
 
 **Considered.** Sending the whole file fails curl, and wget joins its tail to the part. wget does that too if it is given a stale `If-Range`.
 
-**What stays.** A program that resumes with `N-LAST`, under a name that is not in the table, still mixes. No server can stop that and also serve parts under the plain name:
-[share-downloaders](../share-downloaders.md#why-the-table-of-names-stays) shows why.
+**The last case.** A program that resumed with `N-LAST`, under a name that is not in the table, still mixed. Every resume needs the file's last part, so an unknown program is now refused
+any range that starts after the first byte and reaches the last. That also fails its fresh download in parts, with a 412 that names the link. A program that takes curl's, wget's or lftp's name is believed.
 
 **Test.** In `test_share.py`, `test_an_older_copy_is_not_resumed_whatever_came_before` and `test_a_download_that_arrived_but_was_not_all_saved_is_resumed`;
 `test_share_downloaders.py::test_a_part_is_resumed_and_an_older_copy_is_not`.
-Expected to fail: `test_share_downloaders.py::test_an_unknown_program_does_not_resume_an_older_copy`.
+And `test_share_downloaders.py::test_an_unknown_program_does_not_resume_an_older_copy`.

@@ -206,7 +206,7 @@ int run_program(const Arguments& arguments) {
   // The program may have been only a wrapper. Otherwise what it left behind may finish sending.
   if (told_to_stop) enclosure->end_programs();
   // A server that is told to stop has not failed because of what was logged long ago.
-  if (told_to_stop) streams->forget_past();
+  if (told_to_stop) streams->soften_past();
   const int status = program->exit_status().value_or(1);
   const bool waited = linger(loop, door, *streams, published, status != 0);
   const ProgramStreams::Verdict sent = streams->verdict();

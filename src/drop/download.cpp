@@ -1,5 +1,6 @@
 #include "drop/download.h"
 
+#include <fmt/chrono.h>
 #include <fmt/core.h>
 
 #include "base/error.h"
@@ -59,7 +60,14 @@ bool might_be_mixed(const Ranges& asked, const Downloader& downloader, const Ver
   using Resumes = Downloader::Resumes;
   if (asked.parts == std::vector{Range{0, version.size()}}) return false;
   return !version.is_first() || downloader.resumes == Resumes::kWithAnyRange ||
+         (downloader.resumes == Resumes::kWithLastPart && asked.may_resume) ||
          (downloader.resumes == Resumes::kWithOpenRange && asked.resumes);
+}
+
+// Only for those that need one. wget fetches a file again if it has none, but not for any date.
+std::string date_header(const Downloader& downloader, const Version& version) {
+  if (!downloader.needs_date) return "";
+  return fmt::format("Last-Modified: {:%a, %d %b %Y %T} GMT\r\n", fmt::gmtime(version.date()));
 }
 
 void send_body(Exchange& exchange, Progress& progress, const Download& download, const Body& body) {
@@ -100,10 +108,11 @@ void Download::answer(Exchange& exchange, Progress& progress) const {
   // Firefox names its version in If-Match.
   const std::string wanted = request.header("if-match").value_or("*");
   const bool matches = wanted.find(etag) != std::string::npos;
+  const Downloader downloader = Downloader::of(request);
   const bool named = tagged || held || matches;
   // Not the whole file instead: wget would join that to its part.
   if ((!matches && wanted != "*") ||
-      (!named && asked && might_be_mixed(*asked, Downloader::of(request), version))) {
+      (!named && asked && might_be_mixed(*asked, downloader, version))) {
     return exchange.send_page(
         412, "This download cannot be resumed",
         fmt::format("<p>Your part may be of another version. Start again from <a href=\"{}\">this "
@@ -118,8 +127,8 @@ void Download::answer(Exchange& exchange, Progress& progress) const {
   // aria2 would take in place of the tagged one.
   exchange.send_head(
       asked ? 206 : 200, body.length(),
-      fmt::format("{}Accept-Ranges: bytes\r\nETag: {}\r\nContent-Disposition: attachment\r\n",
-                  body.headers, etag));
+      fmt::format("{}Accept-Ranges: bytes\r\nETag: {}\r\n{}Content-Disposition: attachment\r\n",
+                  body.headers, etag, date_header(downloader, version)));
   if (request.method() != "HEAD") send_body(exchange, progress, *this, body);
 }
 

@@ -5,14 +5,17 @@
 namespace lh::drop {
 namespace {
 
-constexpr Downloader kPlayer{Downloader::Resumes::kNever};
+using enum Downloader::Resumes;
+
+constexpr Downloader kPlayer{kNever};
 
 // By the start of User-Agent.
 constexpr auto kKnown = std::to_array<std::pair<std::string_view, Downloader>>({
-    {"aria2/", {Downloader::Resumes::kWithAnyRange}},
-    {"rclone/", {Downloader::Resumes::kNever, true}},
-    {"lftp/", {.mirrors = true}},
-    {"wget", {.mirrors = true}},
+    {"aria2/", {kWithAnyRange}},
+    {"curl/", {kWithOpenRange}},
+    {"rclone/", {.resumes = kNever, .mirrors = true, .needs_date = true}},
+    {"lftp/", {.resumes = kWithOpenRange, .mirrors = true, .needs_date = true}},
+    {"wget", {.resumes = kWithOpenRange, .mirrors = true}},
     {"lavf", kPlayer},  // FFmpeg's library.
     {"libmpv", kPlayer},
     {"mpv", kPlayer},

@@ -8,13 +8,16 @@ namespace lh::drop {
 // by the program's name. A false name can spoil only that visitor's own copy.
 struct Downloader {
   // Which of its ranges may be for a file that it found on its disk.
-  enum class Resumes : std::uint8_t { kNever, kWithOpenRange, kWithAnyRange };
+  enum class Resumes : std::uint8_t { kNever, kWithOpenRange, kWithLastPart, kWithAnyRange };
 
   static Downloader of(const HttpMessage& request);
 
-  Resumes resumes = Resumes::kWithOpenRange;
+  // No resume can do without the file's last part.
+  Resumes resumes = Resumes::kWithLastPart;
   // It saves every link of a page, under the link's name.
   bool mirrors = false;
+  // It passes over a file that it has, unless the size or the date differs.
+  bool needs_date = false;
 };
 
 }  // namespace lh::drop

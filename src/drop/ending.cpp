@@ -16,12 +16,16 @@ class SitePipe final : public Pipe {
   }
   // The rest of a request that has been answered is of no use.
   Transfer write(ByteSpan bytes) override {
-    discarded_ = ending_->answered;
-    return discarded_ ? Transfer{Transfer::kDone, bytes.size()} : socket_->write(bytes);
+    const Transfer put =
+        ending_->answered ? Transfer{Transfer::kDone, bytes.size()} : socket_->write(bytes);
+    given_ += put.size;
+    return put;
   }
   ReadState reading() override {
-    const ReadState reading = discarded_ ? ReadState::kLost : socket_->reading();
-    if (reading != ReadState::kLost || !ending_->answered) return reading;
+    // In this order, since the thread accepts before it answers.
+    const bool answered = ending_->answered;
+    if (ending_->accepted == given_) return ReadState::kRead;
+    if (!answered) return socket_->was_reset() || drained_ ? ReadState::kLost : ReadState::kPending;
     // A loss resets the stream. Stray bytes must not cut a download, and a refusal goes out first.
     if (ending_->on_over) return ReadState::kUnseen;
     return drained_ ? ReadState::kLost : ReadState::kPending;
@@ -40,7 +44,7 @@ class SitePipe final : public Pipe {
  private:
   std::shared_ptr<Ending> ending_;
   std::unique_ptr<Socket> socket_;
-  bool discarded_ = false;
+  std::uint64_t given_ = 0;
   bool drained_ = false;
 };
 

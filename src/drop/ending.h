@@ -20,6 +20,8 @@ struct Ending {
 
   // The thread has read a request's head.
   std::atomic<bool> asked = false;
+  // How many bytes it has read and not refused. What it is still judging is not among them.
+  std::atomic<std::uint64_t> accepted = 0;
   // The thread has written the whole response.
   std::atomic<bool> answered = false;
   // And the visitor has it.

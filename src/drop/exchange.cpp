@@ -16,6 +16,7 @@ namespace {
 using Stage = HttpMessage::Stage;
 
 constexpr std::size_t kBlock = std::size_t{256} << 10;
+constexpr unsigned kFirstRefusal = 400;
 
 }  // namespace
 
@@ -27,6 +28,8 @@ bool Exchange::read_head() {
     const ByteSpan bytes = receive();
     rest_ = bytes.subspan(request_.take(bytes));
   }
+  only_asks_ = request_.stage() == Stage::kComplete &&
+               (request_.method() == "GET" || request_.method() == "HEAD");
   if (request_.stage() != Stage::kMalformed) return true;
   send_page(400, "Bad request", "");
   return false;
@@ -42,8 +45,11 @@ std::size_t Exchange::patiently(const std::function<ssize_t()>& transfer) const 
 }
 
 ByteSpan Exchange::receive() {
-  return ByteSpan(buffer_).first(
-      patiently([this] { return recv(socket_, buffer_.data(), buffer_.size(), 0); }));
+  ending_.accepted = received_;
+  const std::size_t size =
+      patiently([this] { return recv(socket_, buffer_.data(), buffer_.size(), 0); });
+  received_ += size;
+  return ByteSpan(buffer_).first(size);
 }
 
 std::string Exchange::path() const {
@@ -60,6 +66,7 @@ void Exchange::read_body(const HttpMessage::BodySink& sink) {
 }
 
 void Exchange::send_head(unsigned status, std::uint64_t length, std::string_view headers) {
+  if (status < kFirstRefusal || only_asks_) ending_.accepted = received_;
   send(bytes_of(fmt::format(
       "HTTP/1.1 {} {}\r\nContent-Length: {}\r\n{}"
       "Content-Security-Policy: default-src 'none'; style-src 'unsafe-inline'; form-action 'self'; "

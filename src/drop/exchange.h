@@ -41,6 +41,9 @@ class Exchange {
   const std::atomic<bool>& full_;
   HttpMessage request_{HttpMessage::Kind::kRequest};
   Bytes buffer_;
+  std::uint64_t received_ = 0;
+  // The request brings nothing that a refusal would lose.
+  bool only_asks_ = false;
   // What followed the head.
   ByteSpan rest_;
 };

@@ -34,6 +34,7 @@ std::optional<Ranges> Ranges::parse(std::string_view header, std::uint64_t size)
     asked.resumes |= text.ends_with('-') && *first > 0;
     const Range part = dash == 0 ? Range{size - std::min(*last, size), size}
                                  : Range{*first, *last < size ? *last + 1 : size};
+    asked.may_resume |= dash > 0 && part.begin > 0 && part.end == size;
     if (part.begin >= size) continue;
     if (part.end - part.begin > left || asked.parts.size() == kMost) return std::nullopt;
     left -= part.end - part.begin;

@@ -28,6 +28,8 @@ struct Ranges {
   std::vector<Range> parts;
   // It asks for "the rest", from some place after the start.
   bool resumes = false;
+  // Or it does the same in other words, by naming the last byte.
+  bool may_resume = false;
 };
 
 }  // namespace lh::drop

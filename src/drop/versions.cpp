@@ -46,10 +46,24 @@ ByteSpan read_block(int file, std::uint64_t file_size, std::uint64_t start, Byte
 
 Digest digest_of(ByteSpan block) { return hash("share block", {block}); }
 
+// The first lies between 1981 and 2000. Each step is more than programs allow for rounding, and
+// uneven, so that two dates do not show how many versions others have asked for.
+std::time_t date_after(const Version* last, const std::string& tag) {
+  constexpr std::time_t kYear = 31'556'952;
+  constexpr std::time_t kHour = 3600;
+  const std::time_t drawn = std::stoll(tag, nullptr, 16);
+  if (last == nullptr) return (11 * kYear) + (drawn % (20 * kYear));
+  return last->date() + (kHour / 30) + (drawn % kHour);
+}
+
 }  // namespace
 
-Version::Version(const struct stat& facts, std::string tag, bool is_first)
-    : tag_(std::move(tag)), is_first_(is_first), size_(facts.st_size), facts_(facts) {}
+Version::Version(const struct stat& facts, std::string tag, const Version* last)
+    : tag_(std::move(tag)),
+      date_(date_after(last, tag_)),
+      is_first_(last == nullptr),
+      size_(facts.st_size),
+      facts_(facts) {}
 
 bool Version::may_be(const struct stat& facts) {
   const std::lock_guard lock(mutex_);
@@ -127,7 +141,7 @@ std::shared_ptr<Version> Versions::of(const std::string& path, int file, const s
     if (tried->is_in(file, pace)) return tried;
     lock.lock();
   }
-  return latest = std::make_shared<Version>(facts, tag_after(path, latest.get()), !latest);
+  return latest = std::make_shared<Version>(facts, tag_after(path, latest.get()), latest.get());
 }
 
 std::string Versions::likely_tag(const std::string& path, const struct stat& facts) const {

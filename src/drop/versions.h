@@ -25,10 +25,12 @@ class Version {
   // Called between the blocks of a long check, which it ends by throwing.
   using Pace = std::function<void()>;
 
-  Version(const struct stat& facts, std::string tag, bool is_first);
+  Version(const struct stat& facts, std::string tag, const Version* last);
 
   // It looks random, since a file's dates are no visitor's business.
   const std::string& tag() const { return tag_; }
+  // Made up, and later than that of the version before.
+  std::time_t date() const { return date_; }
   // No visitor has asked for another version under this name.
   bool is_first() const { return is_first_; }
   std::uint64_t size() const { return size_; }
@@ -53,6 +55,7 @@ class Version {
   void compare_blocks(std::unique_lock<std::mutex>& lock, int file, const Pace& pace);
 
   const std::string tag_;
+  const std::time_t date_;
   const bool is_first_;
   const std::uint64_t size_;
   // One pass runs at a time, beside the downloads, and serves all who asked before it began. If

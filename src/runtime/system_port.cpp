@@ -38,7 +38,7 @@ bool bind_and_listen(int opened, const SocketAddress& address) {
     fchmod(opened, S_IRUSR | S_IWUSR);  // Linux gives the file this mode from the start.
   } else {
     set_option(opened, SOL_SOCKET, SO_REUSEADDR, 1);
-    set_option(opened, IPPROTO_TCP, TCP_NODELAY, 1);  // Accepted sockets inherit it.
+    set_stream_options(opened);  // Accepted sockets inherit them.
     if (raw.family() == AF_INET6) set_option(opened, IPPROTO_IPV6, IPV6_V6ONLY, 1);
   }
   return raw.apply(bind, opened) && ::listen(opened, SOMAXCONN) == 0;

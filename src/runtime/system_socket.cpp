@@ -78,7 +78,7 @@ std::optional<std::error_code> begin(int opened, const SocketAddress& address,
                                      const std::optional<Endpoint>& source) {
   if (opened < 0) return last_error();
   if (close == Dialling::Close::kWithReset) set_reset_on_close(opened, true);
-  if (raw.family() != AF_UNIX) set_option(opened, IPPROTO_TCP, TCP_NODELAY, 1);
+  if (raw.family() != AF_UNIX) set_stream_options(opened);
   keep_packets_small(opened, address, raw);
   if (source) {
     // The port is then chosen with the peer in mind, so that one can serve for many peers.
@@ -344,6 +344,12 @@ std::unique_ptr<Dialling> dial_on(SystemLoop& loop, int descriptor, const Endpoi
                                   const Endpoint& source, LocalReaders& readers) {
   return std::make_unique<SystemDialling>(loop, descriptor, address, Dialling::Close::kWithReset,
                                           source, readers);
+}
+
+void set_stream_options(int descriptor) {
+  set_option(descriptor, IPPROTO_TCP, TCP_NODELAY, 1);
+  // Or a read would pass over a byte that was sent as urgent, and leave a silent gap.
+  set_option(descriptor, SOL_SOCKET, SO_OOBINLINE, 1);
 }
 
 int descriptor_of(const Socket& socket) {

@@ -29,6 +29,16 @@ constexpr std::string_view kMissedNotice =
     "the program closed a connection with an answer unread, and the kernel did not say whether it "
     "had sent everything";
 
+constexpr std::string_view kToldLoss =
+    "a connection was reset with bytes unconfirmed, while the program had it open. That is "
+    "harmless if the program noticed, and sent them again";
+constexpr std::string_view kEarlierLoss =
+    "not all that the program sent before it was told to stop is known to have been read";
+
+bool begins_record(ByteSpan bytes, std::uint8_t type) {
+  return bytes.size() > 2 && bytes[0] == type && bytes[1] == 3;
+}
+
 // The size of the TLS alert record with which those bytes end, or zero. TLS 1.3 labels it as data,
 // but with the size of just two bytes.
 std::size_t final_alert(ByteSpan bytes) {
@@ -57,7 +67,7 @@ struct ProgramStreams::Request {
     // A repeat stands only for what had been written by then.
     state = State::kOpen;
   }
-  bool is_tls(std::uint8_t type) const { return size > 2 && start[0] == type && start[1] == 3; }
+  bool is_tls(std::uint8_t type) const { return begins_record(start, type); }
   bool repeats(const Request& lost) const {
     if (meant != lost.meant || !lost.closed || began < *lost.closed) return false;
     // TLS hides what is sent, so any new connection counts.
@@ -93,8 +103,11 @@ class ProgramStreams::ProgramPipe final : public Pipe {
     const Verdict last = last_verdict();
     if (request_ && last.losses == 0) std::erase(streams_.crossed_, request_);
     if (last.losses == 0 && last.doubts.empty()) return;
-    // After the service's end, a reader sees that end and never the reset.
-    if (!sending_.has_ended() && !streams_.program_ended_ && is_open()) return;
+    // The program may be told. But after the service's end, it sees that end and never the reset.
+    if (!sending_.has_ended() && !streams_.program_ended_ && is_open()) {
+      streams_.past_.add(last.losses > 0 ? doubt(kToldLoss) : last);
+      return;
+    }
     streams_.past_.add(last);
     if (request_) request_->state = Request::State::kLost;
   }
@@ -118,6 +131,7 @@ class ProgramStreams::ProgramPipe final : public Pipe {
   }
   Transfer write(ByteSpan bytes) override {
     answered_ = taken_;
+    is_tls_ |= said_hello_ && begins_record(bytes, kHandshake);
     return is_deaf() ? Transfer{Transfer::kFailed} : socket_->write(bytes);
   }
   void when_readable(Task task) override {
@@ -216,7 +230,8 @@ class ProgramStreams::ProgramPipe final : public Pipe {
     }
     std::ranges::copy(alert_, into.begin());
     const ByteSpan bytes = into.first(alert_.size() + got.size);
-    alert_ = copy_of(bytes.last(final_alert(bytes)));
+    said_hello_ |= begins_record(bytes, kHandshake);
+    alert_ = copy_of(bytes.last(is_tls_ ? final_alert(bytes) : 0));
     if (bytes.size() > alert_.size()) note_request(bytes);
     taken_ += got.size;
     // If more follows an alert, it was data.
@@ -293,6 +308,9 @@ class ProgramStreams::ProgramPipe final : public Pipe {
   // A backend that has closed answers an alert with a reset, which says nothing of earlier bytes.
   Confirmed before_alert_;
   std::optional<std::uint64_t> written_;
+  // The program has begun a TLS handshake, and the service has joined in.
+  bool said_hello_ = false;
+  bool is_tls_ = false;
   Bytes alert_;
   std::shared_ptr<Request> request_;
   Task reader_;
@@ -334,8 +352,8 @@ ProgramStreams::Verdict ProgramStreams::verdict() const {
   return all;
 }
 
-void ProgramStreams::forget_past() {
-  past_ = {};
+void ProgramStreams::soften_past() {
+  if (std::exchange(past_.losses, 0) > 0) past_.doubts.insert(kEarlierLoss);
   crossed_.clear();
 }
 

@@ -36,8 +36,8 @@ class ProgramStreams {
   };
   // Of all connections, with those that are still open.
   Verdict verdict() const;
-  // Leaves out those that have ended so far.
-  void forget_past();
+  // The losses of those that have ended so far count only as a doubt.
+  void soften_past();
 
  private:
   class ProgramPipe;

@@ -559,6 +559,8 @@ with socket.create_connection(("{address}", 25)) as stream:
 
 # As TLS 1.3 and TLS 1.2 close.
 ALERTS = [b"\x17\3\3\0\x13" + b"a" * 19, b"\x15\3\3\0\x1a" + b"a" * 26]
+# What a TLS handshake begins with, both ways.
+HELLO = b"\x16\3\3"
 # The first may also be two bytes of data.
 STATUS_IF_UNREAD = {ALERTS[0]: IN_DOUBT, ALERTS[1]: 0}
 
@@ -566,7 +568,7 @@ STATUS_IF_UNREAD = {ALERTS[0]: IN_DOUBT, ALERTS[1]: 0}
 @pytest.mark.parametrize("farewell", [b"", *ALERTS], ids=["nothing", "1.3", "1.2"])
 def test_run_succeeds_if_its_program_gives_up_a_download(lab, network, client, farewell):
     def pour(stream):
-        read_exactly(stream, 100_000)
+        stream.sendall(read_exactly(stream, 100_000)[:3])
         with suppress(ConnectionError):
             while True:
                 stream.sendall(bytes(1 << 16))
@@ -575,7 +577,7 @@ def test_run_succeeds_if_its_program_gives_up_a_download(lab, network, client, f
     fetch = f"""
 import socket
 with socket.create_connection(("{address}", 80)) as stream:
-    stream.sendall(bytes(100_000))
+    stream.sendall({HELLO}.ljust(100_000))
     stream.recv(10_000, socket.MSG_WAITALL)
     stream.sendall({farewell})
 """
@@ -600,15 +602,15 @@ with socket.create_connection(("{address}", 80)) as stream:
     assert command(lab, client, "run", "--", sys.executable, "-c", fetch).wait(PATIENCE) == 0
 
 
-def status_after_an_answer(lab, network, client, last, then, ending="close()"):
+def status_after_an_answer(lab, network, client, last, then, ending="close()", first=HELLO):
     """The program asks, reads the answer, writes `last` and ends. `then` is the service's part."""
     listener, target = narrow_listener(lab)
     host = lab.host(network, {7: target})
     script = f"""
 import select, socket, struct
 stream = socket.create_connection(("{host.address}", 7))
-stream.send(b"?")
-stream.recv(1)
+stream.send({first})
+stream.recv(3, socket.MSG_WAITALL)
 input()
 stream.sendall({last})
 abort = lambda: stream.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
@@ -622,7 +624,7 @@ print()
 """
     process = command(lab, client, "run", "--", sys.executable, "-uc", script, bufsize=0)
     with listener.accept()[0] as stream:
-        stream.sendall(stream.recv(1))
+        stream.sendall(read_exactly(stream, 3))
         process.stdin.write(b"\n")
         process.stdout.readline()
         then(stream, host)
@@ -646,6 +648,11 @@ def test_run_is_in_doubt_if_a_last_tls_record_of_two_bytes_is_left_unread(lab, n
     assert status == IN_DOUBT
 
 
+@pytest.mark.parametrize("alert", ALERTS, ids=["1.3", "1.2"])
+def test_without_tls_no_last_bytes_pass_for_an_alert(lab, network, client, alert):
+    assert status_after_an_answer(lab, network, client, alert, hang_up_unread, first=b"GET") == 1
+
+
 def status_after_a_late_close(lab, network, client, read):
     """The program writes `read`, which the service reads, and a record of two bytes, which it does
     not. The program closes only once that has reached the service."""
@@ -653,12 +660,15 @@ def status_after_a_late_close(lab, network, client, read):
     script = f"""
 import socket
 with socket.create_connection(("{lab.host(network, {7: target}).address}", 7)) as stream:
+    stream.send({HELLO})
+    stream.recv(3, socket.MSG_WAITALL)
     stream.sendall({read + ALERTS[0]})
     input()
 print()
 """
     process = command(lab, client, "run", "--", sys.executable, "-uc", script, bufsize=0)
     with listener.accept()[0] as stream:
+        stream.sendall(read_exactly(stream, 3))
         assert read_exactly(stream, len(read)) == read
         stream.recv(1, socket.MSG_PEEK)
         process.stdin.write(b"\n")
@@ -679,12 +689,12 @@ def test_run_is_in_doubt_if_its_program_gives_up_waiting_for_an_alert(lab, netwo
 
 @pytest.mark.parametrize("alert", ALERTS, ids=["1.3", "1.2"])
 def test_run_logs_no_cut_when_only_an_alert_meets_a_close(lab, network, client, alert):
-    address = lab.host(network, {7: lab.backend(lambda s: s.sendall(s.recv(1)))}).address
+    address = lab.host(network, {7: lab.backend(lambda s: s.sendall(s.recv(3)))}).address
     script = f"""
 import socket
 with socket.create_connection(("{address}", 7)) as stream:
-    stream.send(b"?")
-    stream.recv(2, socket.MSG_WAITALL)
+    stream.send({HELLO})
+    stream.recv(4, socket.MSG_WAITALL)
     stream.send({alert})
 """
     process = command(lab, client, "run", "--", sys.executable, "-c", script)
@@ -765,7 +775,7 @@ def test_what_only_looks_like_an_alert_is_passed_on(lab, network, client):
     script = f"""
 import socket
 with socket.create_connection(("{address}", 7)) as stream:
-    for text in [{ALERTS[0]}, b"before" + {ALERTS[1]}]:
+    for text in [{HELLO}, {ALERTS[0]}, b"before" + {ALERTS[1]}]:
         stream.sendall(text)
         assert stream.recv(len(text), socket.MSG_WAITALL) == text
 """
@@ -793,11 +803,13 @@ with socket.create_connection(("{address}", 25)) as stream:
 
 
 @pytest.mark.parametrize("closed", [True, False])
-def test_a_loss_before_the_programs_end_counts_unless_it_is_told(lab, network, client, closed):
+@pytest.mark.parametrize("stopped", [False, True])
+def test_a_loss_before_the_programs_end_is_never_a_success(lab, network, client, closed, stopped):
     listener, target = narrow_listener(lab)
     address = lab.host(network, {7: target}).address
     script = f"""
-import socket
+import os, signal, socket
+signal.signal(signal.SIGTERM, lambda *_: os._exit(0))
 stream = socket.create_connection(("{address}", 7))
 stream.sendall(b"a record")
 if {closed}:
@@ -810,8 +822,12 @@ input()
         process.stdout.readline()
         hang_up_unread(stream, None)
     assert b"was cut" in process.stderr.readline()
-    process.communicate(b"\n", PATIENCE)
-    assert process.returncode == (1 if closed else 0)
+    if stopped:
+        process.terminate()
+        process.wait(PATIENCE)
+    else:
+        process.communicate(b"\n", PATIENCE)
+    assert process.returncode == (1 if closed and not stopped else IN_DOUBT)
 
 
 @pytest.mark.parametrize("reads", [True, False])
@@ -875,12 +891,12 @@ print()
     "last, status", [(b"a record", 1), *STATUS_IF_UNREAD.items()], ids=["data", "1.3", "1.2"]
 )
 def test_a_services_end_does_not_tell_a_program_of_a_loss(lab, network, client, last, status):
-    address = lab.host(network, {7: lab.backend(lambda stream: stream.recv(1))}).address
+    address = lab.host(network, {7: lab.backend(lambda s: s.sendall(s.recv(3)))}).address
     script = f"""
 import select, socket
 stream = socket.create_connection(("{address}", 7))
-stream.send(b"?")
-stream.recv(1)
+stream.send({HELLO})
+stream.recv(4, socket.MSG_WAITALL)
 stream.send({last})
 broken = select.poll()
 broken.register(stream, 0)
@@ -1102,7 +1118,7 @@ def test_a_tls_record_of_two_bytes_passes_a_paused_download(lab, network, client
     script = f"""
 import socket
 stream = socket.create_connection(("{lab.host(network, {7: target}).address}", 7))
-stream.sendall(b"GET")
+stream.sendall({HELLO})
 input()
 stream.sendall({ALERTS[0]})
 print()
@@ -1110,7 +1126,7 @@ input()
 """
     process = command(lab, client, "run", "--", sys.executable, "-uc", script, bufsize=0)
     with listener.accept()[0] as stream:
-        read_exactly(stream, 3)
+        stream.sendall(read_exactly(stream, 3))
         stream.settimeout(A_WHILE)
         with suppress(TimeoutError):
             while True:
@@ -1412,14 +1428,28 @@ while True:
         assert status in (0, IN_DOUBT)
 
 
-def test_an_upload_that_receive_refuses_is_lost_and_its_refusal_arrives(lab, network, client):
-    size = 3_000_000
+@pytest.mark.parametrize("size", [2000, 3_000_000])
+def test_an_upload_that_receive_refuses_is_lost_and_its_refusal_arrives(lab, network, client, size):
     _, address = drops.start(lab, network, lab.folder("in"), "receive", "in", "--max-size", "1kB")
     process = command(lab, client, "connect", f"{address}:80")
     request = b"PUT /a HTTP/1.1\r\nContent-Length: %d\r\n\r\n" % size + bytes(size)
     head, _, page = process.communicate(request, PATIENCE)[0].partition(b"\r\n\r\n")
     assert head.startswith(b"HTTP/1.1 413 ") and b"Content-Length: %d" % len(page) in head
     assert process.returncode == 1
+
+
+def test_an_urgent_byte_leaves_no_gap_either_way(lab, network, client):
+    def send(stream):
+        for text, flags in (b"ab", 0), (b"X", socket.MSG_OOB), (b"cd", 0):
+            stream.send(text, flags)
+        stream.shutdown(socket.SHUT_WR)
+
+    listener, target = narrow_listener(lab)
+    with client.connect(lab.host(network, {7: target}).address, 7) as near:
+        send(near)
+        with listener.accept()[0] as far:
+            send(far)
+            assert read_all(far) == read_all(near) == b"abXcd"
 
 
 def test_stray_bytes_after_a_request_do_not_cut_a_shared_file(lab, network, client, tmp_path):

@@ -11,7 +11,8 @@ import pytest
 from harness import PATIENCE, eventually, read_all, read_exactly
 from harness.known import known_issue, promised
 from harness.machines import Internet
-from test_delivery import A_WHILE, ALERTS, IN_DOUBT, SEND_AND_END, before_setsockopt, command
+from test_delivery import A_WHILE, ALERTS, HELLO, IN_DOUBT, SEND_AND_END
+from test_delivery import before_setsockopt, command
 
 
 @pytest.fixture
@@ -73,13 +74,13 @@ def test_the_reset_that_an_alert_draws_from_a_closed_backend_is_no_loss(lab, int
         script = f"""
 import socket
 with socket.create_connection(("{backend.address}", 7)) as stream:
-    stream.send(b"?")
-    stream.recv(2, socket.MSG_WAITALL)
+    stream.send({HELLO})
+    stream.recv(4, socket.MSG_WAITALL)
     stream.send({last})
 """
         process = command(lab, client, "run", "--", sys.executable, "-c", script)
         with backend.accept() as stream:
-            stream.sendall(stream.recv(1))
+            stream.sendall(read_exactly(stream, 3))
         return process.wait(PATIENCE)
 
     assert [status(alert) for alert in ALERTS] == [IN_DOUBT] * 2

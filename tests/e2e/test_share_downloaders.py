@@ -7,7 +7,7 @@ import subprocess
 import wave
 
 import pytest
-from harness import eventually, known_issue, promised, read_exactly, run
+from harness import eventually, read_exactly, run
 from harness.chromium import Chromium
 from harness.drops import link_to, start, status_of
 from harness.scenarios import needs_namespaces
@@ -96,8 +96,10 @@ def test_head_is_answered_while_long_requests_fill_the_sessions_share(lab, clien
 @pytest.mark.parametrize(
     "command",
     [
-        "rclone copy --ignore-times --http-url {} :http: .",
-        "lftp -c 'open {}; mirror --transfer-all . .'",
+        "rclone copy --http-url {} :http: .",
+        "rclone copy --update --http-url {} :http: .",
+        "lftp -c 'open {}; mirror . .'",
+        "lftp -c 'open {}; mirror --only-newer . .'",
         "wget -m -nH {} && rm index.html",
     ],
 )
@@ -164,12 +166,11 @@ def test_requests_that_a_program_abandons_leave_no_doubt(client, address, home, 
         assert fetch("aria2c -c -x4 -k1M {}", f"http://{address}{link}") == 0
 
 
-@known_issue
-def test_an_unknown_program_does_not_resume_an_older_copy(address, home, fetch):
+@pytest.mark.parametrize("parts", ["", "-x4 -k1M"])
+def test_an_unknown_program_does_not_resume_an_older_copy(address, home, fetch, parts):
     (home / "report.pdf").write_bytes(os.urandom(3_000_000))
-    status = fetch("aria2c -c --user-agent=unknown {}", f"http://{address}/report.pdf")
-    with promised():
-        assert status != 0 or contents(home) == {"report.pdf": hash(REPORT)}
+    status = fetch(f"aria2c -c {parts} --user-agent=unknown {{}}", f"http://{address}/report.pdf")
+    assert status != 0 or contents(home) == {"report.pdf": hash(REPORT)}
 
 
 def test_several_ranges_come_in_one_answer(client, address):

@@ -17,7 +17,7 @@ TEST(Versions, TheCheckBeforeALastBlockHoldsUpNoOtherDownloadAndCanBeEnded) {
   const FileDescriptor file(open((folder / "file").c_str(), O_RDONLY | O_CLOEXEC));
   struct stat facts {};
   ASSERT_EQ(fstat(file.get(), &facts), 0);
-  Version version(facts, "", true);
+  Version version(facts, "0", nullptr);
   const auto read = [&](std::uint64_t at, const Version::Pace& pace) {
     Bytes buffer;
     return version.read(file.get(), at, buffer, pace).has_value();
@@ -44,7 +44,7 @@ TEST(Versions, ADownloadThatGivesUpDuringTheCheckGetsFurtherEachTime) {
   const FileDescriptor file(open((folder / "file").c_str(), O_RDONLY | O_CLOEXEC));
   struct stat facts {};
   ASSERT_EQ(fstat(file.get(), &facts), 0);
-  Version version(facts, "", true);
+  Version version(facts, "0", nullptr);
   const auto gets = [&](int block) {
     Bytes buffer;
     int steps = 0;
