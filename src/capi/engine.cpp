@@ -180,6 +180,7 @@ std::optional<std::string> Engine::watch(Timer& timer, const Trouble& trouble, O
 
 void Engine::sleep() {
   node_.sleep();
+  // Those that had yet to place their calls.
   fail_dials(Problem(Failure{Fault::kAsleep}));
 }
 

@@ -108,8 +108,9 @@ int lh_node_ready(lh_node* node, int timeout_ms);
  * has it. Like snprintf, it returns the length of the whole. */
 ptrdiff_t lh_node_status(lh_node* node, char* json, size_t size);
 
-/* A sleeping node sends nothing and uses no CPU. Its dials fail with LH_ASLEEP. Its streams go on
- * if it wakes within about 40 s, and are reset otherwise. */
+/* A sleeping node sends nothing and uses no CPU. Its dials fail with LH_ASLEEP, or with
+ * LH_RENDEZVOUS_FAILED if bytes have already left. Its streams go on if it wakes within about 40 s,
+ * and are reset otherwise. */
 int lh_node_sleep(lh_node* node);
 int lh_node_wake(lh_node* node);
 /* The machine has another connection, so the node dials its guards anew. Its streams go on. */

@@ -88,7 +88,7 @@ int run_client(const Arguments& arguments) {
   answer_names(daemon.control(), names, lists);
   answer_fetches(daemon.control(), client);
   answer_checks(daemon.control(), client);
-  answer_address_numbers(daemon.control(), daemon.loop(), client);
+  answer_address_numbers(daemon.control(), client);
   const Task stop = [&] { daemon.loop().stop(); };
   Timer unused(daemon.loop());
   if (ends_unused) unused.start(kLongestUnused, stop);

@@ -25,6 +25,18 @@ std::unique_ptr<Call> Calls::connect(const Destination& destination) {
   return call;
 }
 
+void Calls::set_asleep(bool asleep) {
+  asleep_ = asleep;
+  if (!asleep) return;
+  // kAsleep would say that it is safe to send the request again.
+  const Failure cut_short{Fault::kRendezvousFailed,
+                          "This client was put to sleep after it had sent the request."};
+  for (const Entry& entry : active_) {
+    while (Call* call = entry.contact.oldest_call())
+      call->fail(entry.contact.has_sent(*call) ? cut_short : Failure{Fault::kAsleep});
+  }
+}
+
 // A call may outlast the visit that it joined, so it keeps its own time.
 void Calls::review(Call& call) {
   if (const auto failure = call.contact_ ? call.contact_->failure_of(call) : std::nullopt)

@@ -20,7 +20,8 @@ class Calls {
   explicit Calls(Visits& visits) : visits_(visits) {}
 
   std::unique_ptr<Call> connect(const Destination& destination);
-  void set_asleep(bool asleep) { asleep_ = asleep; }
+  // It fails the calls that wait, too: with the clock stopped, nothing else would.
+  void set_asleep(bool asleep);
   // Whether any visit or stream is under way.
   bool busy() const { return !active_.empty(); }
   // Counts of visits, sessions and streams.

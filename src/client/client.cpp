@@ -49,7 +49,9 @@ Proxy::Options Client::proxy_options() {
     if (is_trusted(user)) return names_;
     return [](const NameParts& /*name*/) { return std::nullopt; };
   };
-  return {.next_number = [this] { return address_numbers_.take(1); }, .names_for = names_for};
+  return {.next_number = [this] { return address_numbers_.take(1); },
+          .await_number = std::bind_front(&AddressNumbers::await, &address_numbers_),
+          .names_for = names_for};
 }
 
 bool Client::is_trusted(std::optional<UserId> user) const {

@@ -284,9 +284,7 @@ void Contact::settle() {
 // A call goes on to the new host, unless some of its bytes have left for the old one.
 void Contact::leave_superseded() {
   over_ = true;
-  for (Call* call : calls_)
-    call->committed_ =
-        call->sent_early_ > 0 || (call == first_ && early_ && !early_->sent().empty());
+  for (Call* call : calls_) call->committed_ = has_sent(*call);
 }
 
 // What may leave before the call is confirmed.

@@ -35,6 +35,11 @@ class Contact {
     return tunnel_ && tunnel_->answers_late(within);
   }
   std::size_t streams() const { return tunnel_ ? tunnel_->streams() : 0; }
+  Call* oldest_call() const { return calls_.empty() ? nullptr : calls_.front(); }
+  // Whether some of its bytes have left for the service.
+  bool has_sent(const Call& call) const {
+    return call.sent_early_ > 0 || (&call == first_ && early_ && !early_->sent().empty());
+  }
 
   void add(Call& call);
   // Also resets the call's stream, if it has one.

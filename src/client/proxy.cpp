@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "proxy/address_numbers.h"
-
 namespace lh {
 namespace {
 
@@ -22,8 +20,7 @@ class Proxy::Caller {
         user_(user),
         socket_(std::move(socket)),
         dialect_(proxy.make_dialect_()),
-        deadline_(proxy.loop_),
-        again_(proxy.loop_) {
+        deadline_(proxy.loop_) {
     socket_->hold(proxy.files_.lend());
     dialect_->use(proxy.books_.try_emplace(user, proxy.options_.next_number).first->second);
     if (proxy.options_.names_for) dialect_->names = proxy.options_.names_for(user);
@@ -103,7 +100,7 @@ class Proxy::Caller {
       return false;
     }
     if (step.again) {
-      again_.start(AddressNumbers::kAskEvery, [this] {
+      again_ = proxy_.options_.await_number([this] {
         if (negotiate()) read();
       });
       return false;
@@ -174,7 +171,7 @@ class Proxy::Caller {
   std::size_t reply_sent_ = 0;
   std::unique_ptr<Call> call_;
   Timer deadline_;
-  Timer again_;
+  std::shared_ptr<void> again_;
   Lifetime lifetime_;
 };
 

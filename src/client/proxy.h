@@ -21,6 +21,7 @@ class Proxy {
   struct Options {
     // For RESOLVE.
     AddressBook::NextNumber next_number;
+    std::function<std::shared_ptr<void>(Task)> await_number;
     // It resets every user but its owner and root, and takes their word for who is asking.
     bool is_private = false;
     // Gives the names that a user may use.

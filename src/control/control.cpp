@@ -64,6 +64,13 @@ class ControlConnection : public std::enable_shared_from_this<ControlConnection>
     say(failure(error, message));
   }
 
+  void end_disallowed(const Json& value) {
+    for (auto next = waiting_.begin(); next != waiting_.end();) {
+      const auto& [number, request] = *next++;
+      if (!server_.allows(request.command)) answer(number, value);
+    }
+  }
+
   bool awaits(std::uint64_t number) const { return waiting_.contains(number); }
   bool listens() const { return listens_; }
   void announce(const Json& event) {
@@ -77,6 +84,7 @@ class ControlConnection : public std::enable_shared_from_this<ControlConnection>
   friend class Reply;
   struct Request {
     Json id;
+    std::string command;
     std::vector<std::shared_ptr<void>> work;
   };
 
@@ -107,13 +115,14 @@ class ControlConnection : public std::enable_shared_from_this<ControlConnection>
 
   void take(std::string_view line) {
     const std::uint64_t number = ++taken_;
-    Json& id = waiting_[number].id;
+    Request& waiting = waiting_[number];
     const Reply reply(weak_from_this(), number);
     reply.attempt([&] {
       Json request = parse_request(line);
-      if (request.contains("id")) id = request["id"];
+      if (request.contains("id")) waiting.id = request["id"];
       request.erase("id");
-      if (request["command"] != "events") return server_.dispatch(request, reply);
+      waiting.command = request["command"].get<std::string>();
+      if (waiting.command != "events") return server_.dispatch(request, reply);
       allow_fields(request, {});
       listens_ = true;
       reply.send({{"events", true}});
@@ -246,6 +255,14 @@ void ControlServer::allow_only(std::vector<std::string> commands, const Json& re
 
 void ControlServer::allow_all() { refusal_.reset(); }
 
+void ControlServer::end_disallowed(const Json& answer) {
+  for (const auto& [key, connection] : connections_) connection->end_disallowed(answer);
+}
+
+bool ControlServer::allows(const std::string& command) const {
+  return !refusal_ || std::ranges::count(allowed_, command) > 0;
+}
+
 void ControlServer::handle(const std::string& command, std::vector<std::string> fields,
                            Handler handler) {
   handlers_[command] = {std::move(fields), std::move(handler)};
@@ -281,7 +298,7 @@ void ControlServer::dispatch(const Json& request, const Reply& reply) const {
                       fmt::format("the daemon in that state folder does not take '{}'", command));
   }
   allow_fields(request, handler->second.fields);
-  if (refusal_ && std::ranges::count(allowed_, command) == 0) return reply.send(*refusal_);
+  if (!allows(command)) return reply.send(*refusal_);
   handler->second.handler(request, reply);
 }
 

@@ -54,6 +54,8 @@ class ControlServer {
   // Until `allow_all`, any other command gets that answer.
   void allow_only(std::vector<std::string> commands, const Json& refusal);
   void allow_all();
+  // Gives that answer to the requests under way that would now be refused.
+  void end_disallowed(const Json& answer);
 
   // A request with any field but these, "command" and "id" is refused.
   void handle(const std::string& command, std::vector<std::string> fields, Handler handler);
@@ -67,6 +69,7 @@ class ControlServer {
  private:
   friend class ControlConnection;
   void accept(std::unique_ptr<Socket> socket);
+  bool allows(const std::string& command) const;
   void dispatch(const Json& request, const Reply& reply) const;
 
   struct Known {

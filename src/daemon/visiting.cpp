@@ -49,12 +49,10 @@ Json result_json(const LookupResult& result) {
           {"later_unknown", result.later_unknown}};
 }
 
-// The request owns `timer`.
-void lend(AddressNumbers& numbers, std::uint32_t count, const Reply& reply, Timer& timer) {
+void lend(AddressNumbers& numbers, std::uint32_t count, const Reply& reply) {
   reply.attempt([&] {
     if (const auto first = numbers.take(count)) return reply.send({{"first", *first}});
-    timer.start(AddressNumbers::kAskEvery,
-                [&numbers, count, reply, &timer] { lend(numbers, count, reply, timer); });
+    reply.hold(numbers.await([&numbers, count, reply] { lend(numbers, count, reply); }));
   });
 }
 
@@ -131,16 +129,14 @@ void answer_keys(ControlServer& control, Keyring& keyring) {
   control.handle("key", {"address", "secret", "ephemeral", "forget"}, on_key);
 }
 
-void answer_address_numbers(ControlServer& control, Loop& loop, Client& client) {
+void answer_address_numbers(ControlServer& control, Client& client) {
   control.handle("address-numbers", {"count"}, [&](const Json& request, const Reply& reply) {
     const Json count = request.value("count", Json());
     if (!count.is_number_unsigned() || count < 1 || count > BorrowedNumbers::kMostAtOnce) {
       throw UsageError(
           fmt::format("the count must be a number from 1 to {}", BorrowedNumbers::kMostAtOnce));
     }
-    const auto timer = std::make_shared<Timer>(loop);
-    reply.hold(timer);
-    lend(client.address_numbers(), count.get<std::uint32_t>(), reply, *timer);
+    lend(client.address_numbers(), count.get<std::uint32_t>(), reply);
   });
 }
 

@@ -13,7 +13,7 @@ namespace lh {
 void answer_fetches(ControlServer& control, Client& client);
 void answer_checks(ControlServer& control, Client& client);
 // See door/borrowed_numbers.h.
-void answer_address_numbers(ControlServer& control, Loop& loop, Client& client);
+void answer_address_numbers(ControlServer& control, Client& client);
 // "key".
 void answer_keys(ControlServer& control, Keyring& keyring);
 // "name-add" and the like, and "resolve".

@@ -35,6 +35,13 @@ std::optional<std::uint32_t> AddressNumbers::take(std::uint32_t count) {
   return std::nullopt;
 }
 
+std::shared_ptr<void> AddressNumbers::await(Task task) {
+  std::erase_if(waiting_, [](const auto& waiter) { return waiter.expired(); });
+  auto held = std::make_shared<Task>(std::move(task));
+  waiting_.push_back(held);
+  return held;
+}
+
 void AddressNumbers::reserve(std::uint32_t count) {
   const auto added = std::make_shared<Range>();
   const Task write = [added, count, file = file_, before = spare_] {
@@ -48,6 +55,9 @@ void AddressNumbers::reserve(std::uint32_t count) {
     if (failure && !warned_) log::warning("no new name resolves: {}", *failure);
     warned_ = failure.has_value();
     if (!failure) spare_ = Range{spare_.value_or(*added).next, added->end};
+    for (const auto& waiter : std::exchange(waiting_, {})) {
+      if (const auto task = waiter.lock()) (*task)();
+    }
   };
   run_on_disk(scheduler_, write, lifetime_.guard(written));
 }

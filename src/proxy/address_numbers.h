@@ -12,15 +12,15 @@ namespace lh {
 // clients are unlikely to give the same.
 class AddressNumbers {
  public:
-  // How often to ask while it waits for the disk.
-  static constexpr Duration kAskEvery = 5ms;
-
   AddressNumbers(Scheduler& scheduler, const Path& state)
       : scheduler_(scheduler), file_(state / "address-numbers") {}
 
   // The first of `count` numbers in a row, or nothing while it waits for the disk. Throws Error if
   // the disk has refused, and tries again at the next call.
   std::optional<std::uint32_t> take(std::uint32_t count);
+  // Runs `task` when that wait is over, if the result is still held. It needs no clock, which
+  // stands still in a sleeping client.
+  [[nodiscard]] std::shared_ptr<void> await(Task task);
 
  private:
   struct Range {
@@ -37,6 +37,7 @@ class AddressNumbers {
   bool writing_ = false;
   bool warned_ = false;
   std::optional<std::string> failure_;
+  std::vector<std::weak_ptr<Task>> waiting_;
   Lifetime lifetime_;
 };
 

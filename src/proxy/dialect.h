@@ -49,7 +49,7 @@ class Dialect {
     std::optional<Destination> destination;
     // The connection ends after this reply, which is most often a refusal.
     bool refused = false;
-    // It waits for an address, and not for input. `read` is to be called again soon.
+    // It waits for an address, and not for input. `read` is to be called again then.
     bool again = false;
   };
 

@@ -54,7 +54,7 @@ constexpr std::array<FaultInfo, static_cast<std::size_t>(Fault::kMaxValue) + 1> 
      "Install the newest release from where you got this one, and start it again. Your keys and "
      "settings are kept."},
     {"asleep", 0x03, 0x03, 503, "Lanternhouse is asleep",
-     "This client has been put to sleep, so it contacted nobody.",
+     "This client has been put to sleep, so the request was not sent.",
      "Run 'lanternhouse wake', and try again."},
     {"retired", 0x04, 0x04, 410, "This address has been retired",
      "The holder of this address's key has ended it.",

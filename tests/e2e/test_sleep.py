@@ -1,11 +1,16 @@
 """`sleep`, `wake` and `network changed`."""
 
+import json
 import re
+import socket
 import subprocess
+import sys
 import time
 from pathlib import Path
 
-from harness import echo, eventually, read_exactly, run
+from harness import PATIENCE, echo, eventually, read_all, read_exactly, run
+from harness.scenarios import needs_namespaces
+from test_made_up_addresses import resolve
 
 
 def echoes(stream):
@@ -50,6 +55,48 @@ def test_sleeping_daemons_do_nothing_and_work_again_once_woken(lab, network):
     eventually(lambda: "error" not in client.ask("check", f"{address}:7"), "a visit")
     host.ask("sleep")
     host.stop()
+
+
+def test_sleep_answers_what_is_under_way(lab, network):
+    host = lab.host(network, {7: lab.backend(echo)})
+    address, client = host.address, lab.client(network)
+    host.pause()
+    lab.callback(host.resume)
+    visit = lab.enter_context(socket.create_connection(("127.0.0.1", client.http_port), PATIENCE))
+    with client.control() as control:
+        answers = map(json.loads, control.makefile())
+
+        def ask(**request):
+            control.sendall(json.dumps(request).encode() + b"\n")
+
+        def is_visiting():
+            ask(command="status")
+            return next(answers)["visits_under_way"]
+
+        visit.sendall(f"CONNECT {address}:7 HTTP/1.1\r\n\r\n".encode())
+        eventually(is_visiting, "the visit")
+        ask(command="check", address=address, id=1)
+        ask(command="sleep")
+        assert next(answers).get("error") == "asleep"
+        assert next(answers) == {"asleep": True}
+    assert b"Lanternhouse-Error: asleep" in read_all(visit)
+
+
+def test_a_sleeping_client_resolves_its_first_name(lab, network):
+    address = run("service", "key", "--state", lab.folder("host"), "tips").stdout.strip()
+    client = lab.client(network)
+    client.ask("sleep")
+    assert resolve(client, address).startswith("10.")
+
+
+@needs_namespaces
+def test_a_program_under_run_hears_that_its_client_is_asleep(lab, network):
+    address = run("service", "key", "--state", lab.folder("host"), "tips").stdout.strip()
+    client = lab.client(network)
+    client.ask("sleep")
+    program = f"import socket; socket.create_connection(('{address}', 7)).recv(1)"
+    done = run("run", "--state", client.state, "--", sys.executable, "-c", program, status=1)
+    assert "ConnectionResetError" in done.stderr and "put to sleep" in done.stderr
 
 
 def test_after_a_change_of_network_a_stream_goes_on_over_new_links(lab, network):

@@ -140,6 +140,22 @@ TEST_F(Streams, TheyOutlastSleepAndAChangeOfNetwork) {
   EXPECT_EQ(lh_node_ready(visitor.handle, 0), LH_AGAIN);
 }
 
+TEST_F(Streams, ADialWhoseRequestHasLeftIsNotToldThatNothingWasSent) {
+  lh_stream* stream = nullptr;
+  must(lh_dial(visitor.handle, service.address.c_str(), kPort, nullptr, &stream));
+  write(stream, "!");
+  for (int turn = 0; turn < 2; ++turn) lh_node_status(visitor.handle, nullptr, 0);
+  lh_node_sleep(visitor.handle);
+  const int outcome = lh_stream_ready(stream, 0);
+  EXPECT_NE(outcome, LH_AGAIN);
+  lh_node_wake(visitor.handle);
+  write(visitor.dial(service.address), ".");
+  for (char byte = 0; byte != '.';) {
+    lh_read(service.accept(), &byte, 1, kPatience);
+    EXPECT_FALSE(byte == '!' && outcome == LH_ASLEEP);
+  }
+}
+
 TEST_F(Streams, ManyThreadsShareTwoNodes) {
   std::vector<std::future<void>> servers;
   std::vector<std::future<void>> callers;
