@@ -102,7 +102,7 @@ void Download::answer(Exchange& exchange, Progress& progress) const {
   const HttpMessage& request = exchange.request();
   const std::string etag = '"' + version.tag() + '"';
   const auto held = request.header("if-range");
-  const auto asked = held && held != etag
+  const auto asked = request.method() != "GET" || (held && held != etag)
                          ? std::nullopt
                          : Ranges::parse(request.header("range").value_or(""), version.size());
   // Firefox names its version in If-Match.
@@ -110,9 +110,12 @@ void Download::answer(Exchange& exchange, Progress& progress) const {
   const bool matches = wanted.find(etag) != std::string::npos;
   const Downloader downloader = Downloader::of(request);
   const bool named = tagged || held || matches;
+  const bool is_other = !matches && wanted != "*";
+  // Not for a tag: only reading the file shows a change that has left no stamp.
+  if (!is_other && request.header("if-none-match") == "*")
+    return exchange.send_head(304, version.size(), fmt::format("ETag: {}\r\n", etag));
   // Not the whole file instead: wget would join that to its part.
-  if ((!matches && wanted != "*") ||
-      (!named && asked && might_be_mixed(*asked, downloader, version))) {
+  if (is_other || (!named && asked && might_be_mixed(*asked, downloader, version))) {
     return exchange.send_page(
         412, "This download cannot be resumed",
         fmt::format("<p>Your part may be of another version. Start again from <a href=\"{}\">this "

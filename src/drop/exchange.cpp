@@ -53,7 +53,11 @@ ByteSpan Exchange::receive() {
 }
 
 std::string Exchange::path() const {
-  return percent_decoded(std::string_view(request_.text()).substr(0, request_.text().find('?')));
+  constexpr std::string_view kScheme = "http://";
+  const std::string target = request_.text().substr(0, request_.text().find('?'));
+  if (!lower_case(target).starts_with(kScheme)) return percent_decoded(target);
+  const std::size_t slash = target.find('/', kScheme.size());
+  return slash == std::string::npos ? "/" : percent_decoded(target.substr(slash));
 }
 
 void Exchange::read_body(const HttpMessage::BodySink& sink) {

@@ -33,6 +33,15 @@ bool stays_here(const std::string& name) {
   return name.starts_with("proxy-") || std::ranges::count(kNames, name) > 0;
 }
 
+// In the last line. A proxy must mend that in a response, and refuse it in a request.
+void close_gap_before_colon(Bytes& lines) {
+  const std::string_view text = text_of(lines);
+  const std::size_t line = text.rfind('\n', text.size() - 2) + 1;
+  const std::size_t gap = text.find_first_of(" \t:\n", line);
+  const std::size_t colon = text.find_first_not_of(" \t", gap);
+  if (gap > line && text[colon] == ':') lines.erase(lines.begin() + gap, lines.begin() + colon);
+}
+
 struct Header {
   std::string name;
   std::string value;
@@ -137,7 +146,11 @@ struct HttpMessage::State {
     if (head_size > kLongestHead) stage = Stage::kMalformed;
     if (stage != Stage::kHead || pending.back() != '\n') return size;
     if (!text_of(pending).ends_with("\r\n")) pending.insert(pending.end() - 1, '\r');
-    // And some leave out the space before an empty reason.
+    const bool is_request = parser.index() == 0;
+    // Some programs send a line break after a body.
+    if (is_request && head.method.empty() && pending.size() == 2) pending.clear();
+    if (!is_request && head.version != 0) close_gap_before_colon(pending);
+    // Some servers leave out the space before an empty reason.
     const bool bare =
         pending.size() == sizeof "HTTP/1.1 200\r\n" - 1 && text_of(pending).starts_with("HTTP/");
     if (bare) pending.insert(pending.end() - 2, ' ');

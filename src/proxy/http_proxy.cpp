@@ -54,18 +54,21 @@ std::optional<std::uint16_t> HttpProxy::read_target() {
       authority.ends_with(']') ? std::string_view::npos : authority.rfind(':');
   host_ = authority.substr(0, colon);
   std::uint16_t port = kHttpPort;
-  if (colon != std::string_view::npos) {
+  const bool has_port = authority.size() > host_.size() + 1;
+  if (has_port) {
     const char* const end = authority.data() + authority.size();
     const auto [stop, error] = std::from_chars(authority.data() + colon + 1, end, port);
     if (error != std::errc() || stop != end) return std::nullopt;
   }
-  if (host_.empty() || (tunnelling() && (colon == std::string_view::npos || !path.empty()))) {
+  if (host_.empty() || (tunnelling() && (!has_port || !path.empty()))) {
     return std::nullopt;
   }
   port_and_path_ = std::string(authority.substr(host_.size())).append(path);
+  std::string_view front = path.starts_with('/') ? "" : "/";
+  if (path.empty() && request_.method() == "OPTIONS") front = "*";
   // The URL names the service, whatever the application's own Host header says.
-  opening_ = fmt::format("{} {}{} {}\r\nHost: {}\r\n", request_.method(),
-                         path.starts_with('/') ? "" : "/", path, request_.version(), authority);
+  opening_ = fmt::format("{} {}{} {}\r\nHost: {}\r\n", request_.method(), front, path,
+                         request_.version(), authority);
   return port;
 }
 

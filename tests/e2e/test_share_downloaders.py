@@ -186,6 +186,18 @@ def test_several_ranges_come_in_one_answer(client, address):
     assert status_of(client, address, "/report.pdf", "-r", "99999998-99999999") == 416
 
 
+def test_whole_urls_conditions_and_a_range_on_head_are_taken_as_http_says(client, address):
+    def status(*options):
+        return status_of(client, address, "/report.pdf", *options)
+
+    for url in f"http://{address}/report.pdf", f"HTTP://{address}:80?a/b":
+        assert status("-I", "--request-target", url) == 200
+    assert status("-I", "-H", "Range: bytes=0-3") == 200
+    for held, expected in ("*", 304), ('"a"', 200):
+        assert status("-H", f"If-None-Match: {held}") == expected
+    assert status("-H", "If-None-Match: *", "-H", 'If-Match: "a"') == 412
+
+
 def test_a_player_seeks(lab, network, client, folder, home, fetch):
     with wave.open(str(folder / "talk.wav"), "wb") as sound:
         sound.setparams((1, 2, 48000, 0, "NONE", ""))

@@ -255,7 +255,9 @@ TEST(HttpProxy, PassesInterimResponsesAndBodiesWithoutALength) {
 
 TEST(HttpProxy, BrokenFramingFailsTheStream) {
   EXPECT_TRUE(exchange(head("GET"), "SSH-2.0-server\r\n").failed);
-  EXPECT_TRUE(exchange(head("GET"), "HTTP/1.1 200 OK\r\nContent-Length : 1\r\n\r\nx").failed);
+  EXPECT_TRUE(
+      exchange(head("GET"), "HTTP/1.1 200 OK\r\nContent-Length : 1\r\nContent-Length: 2\r\n\r\nx")
+          .failed);
   EXPECT_TRUE(exchange(head("POST", "Transfer-Encoding: chunked\r\n") + "nonsense\r\n").failed);
 }
 
@@ -316,6 +318,26 @@ TEST(HttpProxy, NoTrailerPassesInFramingThatProgramsReadDifferently) {
 TEST(HttpProxy, AStatusNeedsNoSpaceAfterIt) {
   EXPECT_EQ(exchange(head("GET"), "HTTP/1.1 200\r\n\r\nhi").to_application,
             "HTTP/1.1 200 \r\nConnection: close\r\n\r\nhi");
+}
+
+TEST(HttpProxy, TakesABlankLineAnEmptyPortAndOptionsForAWholeServer) {
+  EXPECT_EQ(exchange("\r\n\n" + head("GET")).to_service, exchange(head("GET")).to_service);
+  const std::string url = "http://" + some_address();
+  EXPECT_EQ(hear("GET " + url + ":/ HTTP/1.1\r\n\r\n").destination.value().port, 80);
+  EXPECT_FALSE(hear("CONNECT " + some_address() + ": HTTP/1.1\r\n\r\n").destination);
+  EXPECT_THAT(exchange("OPTIONS " + url + " HTTP/1.1\r\n\r\n").to_service,
+              StartsWith("OPTIONS * "));
+  EXPECT_THAT(exchange("OPTIONS " + url + "?a HTTP/1.1\r\n\r\n").to_service,
+              StartsWith("OPTIONS /?a "));
+}
+
+TEST(HttpProxy, ASpaceBeforeAColonIsRemovedFromAResponseBeforeItIsJudged) {
+  EXPECT_EQ(exchange(head("GET"),
+                     "HTTP/1.1 200 : a\r\nA \t: b : c\r\nLanternhouse-Error : busy\r\n"
+                     "Content-Length : 2\r\n\r\nhi there")
+                .to_application,
+            "HTTP/1.1 200 : a\r\nA: b : c\r\nContent-Length: 2\r\nConnection: close\r\n\r\nhi");
+  EXPECT_THAT(hear(head("GET", "A : b\r\n")).reply, StartsWith("HTTP/1.1 400"));
 }
 
 TEST(HttpProxy, ARequestThatIsCutShortFailsTheStream) {
