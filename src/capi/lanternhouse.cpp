@@ -1,6 +1,8 @@
 // The exported functions. Each finds its objects, checks its arguments, and passes the call on.
 #include <fcntl.h>
+#include <poll.h>
 
+#include <climits>
 #include <nlohmann/json.hpp>
 
 #include "base/log.h"
@@ -86,6 +88,13 @@ int change_list(lh_listener* listener, const char* public_key, ListChange change
   });
 }
 
+// A reader that has stopped must not stop the nodes. A pipe that has room takes PIPE_BUF at once.
+void write_if_room(int descriptor, std::string_view line) {
+  pollfd room{descriptor, POLLOUT, 0};
+  if (poll(&room, 1, 0) != 1 || room.revents != POLLOUT) return;
+  std::ignore = write(descriptor, line.data(), std::min<std::size_t>(line.size(), PIPE_BUF));
+}
+
 void silence_log() {
   log::divert([](std::string_view /*line*/) {});
 }
@@ -110,9 +119,7 @@ int lh_log_to(int descriptor) {
     if (descriptor == -1) return silence_log();
     const auto copy = std::make_shared<FileDescriptor>(fcntl(descriptor, F_DUPFD_CLOEXEC, 0));
     if (!*copy) throw UsageError("that descriptor is not open");
-    log::divert([copy](std::string_view line) {
-      std::ignore = write(copy->get(), line.data(), line.size());
-    });
+    log::divert([copy](std::string_view line) { write_if_room(copy->get(), line); });
   });
 }
 

@@ -70,7 +70,8 @@ const char* lh_error_name(int error);
 const char* lh_last_error(void);
 /* If that was LH_BUSY: the seconds to wait. */
 int lh_retry_after(void);
-/* Writes the log of all nodes to a copy of that descriptor. With -1, as at first, there is none. */
+/* Writes the log of all nodes to a copy of that descriptor. With -1, as at first, there is none.
+ * A line for which it has no room is dropped. */
 int lh_log_to(int descriptor);
 
 /* ---- Nodes ---- */

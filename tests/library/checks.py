@@ -1,10 +1,12 @@
 """checks.py NAME [ARGUMENT...]: uses the Python package, in a folder with a `network.toml`."""
 
 import asyncio
+import fcntl
 import os
 import resource
 import sys
 import time
+from pathlib import Path
 
 import lanternhouse
 import pytest
@@ -150,6 +152,21 @@ async def backlog():
             assert refusal.value.code == Code.BUSY
         for _, writer in waiting:
             writer.transport.abort()
+
+
+async def full_log():
+    """A stray key is logged twice: to an empty pipe, and to a full one."""
+    async with Node("state", "network.toml") as node:
+        await node.store_key((await node.listen(7)).address)
+    Path("state/client/keys/stray.client").touch(0o600)
+    from_log, to_log = os.pipe()
+    os.set_blocking(from_log, False)
+    lanternhouse.log_to(to_log)
+    for _ in range(2):
+        async with Node("state", "network.toml") as node:
+            await node.ready()
+        assert os.read(from_log, 1 << 20)
+        os.write(to_log, bytes(fcntl.fcntl(to_log, fcntl.F_GETPIPE_SZ)))
 
 
 async def contacts(count):
