@@ -14,7 +14,7 @@ never replaces a file. Where links are refused too, as by exFAT through FUSE, it
 an empty file and renaming over it works everywhere, but a crash between the two leaves an empty key.
 
 **Cost.** The lock keeps out only our own writers: on such a file system, another program that makes the same name between the look and the
-rename loses its file. That is why the lock does not replace the other two ways.
+rename loses its file. That is why the lock does not replace the other two ways, and `receive` [no longer uses it](receive-overwrites-without-links.md).
 
 **Test.** `test_receive.py::test_a_file_system_that_takes_no_flags_in_a_rename` and `test_a_file_system_with_no_links_and_no_sync_of_a_folder`;
 `test_failed_writes.py::test_a_key_is_stored_on_a_file_system_with_no_links_and_no_flags_in_a_rename`.

@@ -74,7 +74,7 @@ bool create_from_draft(int folder, const Path& name, ByteSpan content) {
   const std::string draft = draft_of_new(name);
   const LockedFile file(folder, draft);
   return file && write_all(file.get(), content) &&
-         rename_new(folder, draft.c_str(), folder, name.c_str());
+         rename_new(folder, draft.c_str(), folder, name.c_str(), Claim::kLock);
 }
 
 bool finish_creating(const Path& path, bool created) {

@@ -21,6 +21,16 @@ bool rename_under_lock(int from_folder, const char* from, int to_folder, const c
   return errno == ENOENT && renameat(from_folder, from, to_folder, to) == 0;
 }
 
+bool rename_over_own(int from_folder, const char* from, int to_folder, const char* to) {
+  if (!FileDescriptor(openat(to_folder, to, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600)))
+    return false;
+  if (renameat(from_folder, from, to_folder, to) == 0) return true;
+  const int code = errno;
+  unlinkat(to_folder, to, 0);
+  errno = code;
+  return false;
+}
+
 }  // namespace
 
 // Only whoever has locked the file may remove or rename it. So a lock counts only if the file still
@@ -62,16 +72,17 @@ bool LockedFile::names(const FileDescriptor& file) const {
 }
 
 // NFS and most FUSE file systems refuse the flag, FAT has no links, and exFAT through FUSE has
-// neither. The lock comes last, since it keeps out only other writers of ours.
-bool rename_new(int from_folder, const char* from, int to_folder, const char* to) {
+// neither.
+bool rename_new(int from_folder, const char* from, int to_folder, const char* to, Claim claim) {
   if (renameat2(from_folder, from, to_folder, to, RENAME_NOREPLACE) == 0) return true;
   if (errno != EINVAL) return false;
   if (linkat(from_folder, from, to_folder, to, 0) == 0) {
     unlinkat(from_folder, from, 0);
     return true;
   }
-  return (errno == EPERM || errno == EOPNOTSUPP || errno == ENOSYS) &&
-         rename_under_lock(from_folder, from, to_folder, to);
+  if (errno != EPERM && errno != EOPNOTSUPP && errno != ENOSYS) return false;
+  const auto rename = claim == Claim::kLock ? rename_under_lock : rename_over_own;
+  return rename(from_folder, from, to_folder, to);
 }
 
 // EINVAL is the answer of a file system that has no such call, such as a disc's.

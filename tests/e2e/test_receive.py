@@ -1,6 +1,8 @@
 """`receive` answers 200 only if all that was sent is stored as it was meant."""
 
 import os
+import time
+from contextlib import suppress
 
 import pytest
 from harness import eventually, read_all, run
@@ -148,9 +150,27 @@ def test_a_file_system_that_takes_no_flags_in_a_rename(lab, network, client, inb
     assert len({run("service", "key", "tips", "--state", stick).stdout for _ in range(2)}) == 1
 
 
-def test_a_file_system_with_no_links_and_no_sync_of_a_folder(lab, network, client, inbox):
+def receive_with_no_links(lab, network, inbox, *more):
     poor = [*failing("fsync,renameat2", inbox, "error=EINVAL"), "--inject=linkat:error=EPERM", "-D"]
-    _, address = start(lab, network, inbox, "receive", inbox, prefix=[str(word) for word in poor])
+    return start(lab, network, inbox, "receive", inbox, prefix=[*map(str, poor), *more])[1]
+
+
+def test_with_no_links_a_file_that_another_program_makes_is_kept(lab, network, client, inbox):
+    address = receive_with_no_links(lab, network, inbox, "--inject=renameat:delay_enter=3s")
+    made = {"sent"}
+    with client.connect(address) as stream:
+        stream.sendall(b"PUT /tip HTTP/1.1\r\nContent-Length: 4\r\n\r\nsent")
+        eventually(lambda: os.listdir(inbox), "the upload")
+        time.sleep(1)
+        with suppress(FileExistsError), open(inbox / "tip", "x") as file:
+            file.write("local")
+            made.add("local")
+        assert read_all(stream).startswith(b"HTTP/1.1 200")
+    assert set(take(inbox).values()) == made
+
+
+def test_a_file_system_with_no_links_and_no_sync_of_a_folder(lab, network, client, inbox):
+    address = receive_with_no_links(lab, network, inbox)
     for text in ("one", "two"):
         assert status_of(client, address, "/tip", "-X", "PUT", "-d", text) == 200
     assert take(inbox) == {"tip": "one", "tip (2)": "two"}
