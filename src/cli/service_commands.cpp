@@ -12,6 +12,7 @@
 #include "daemon/serve_config.h"
 #include "runtime/system_loop.h"
 #include "service/identity.h"
+#include "service/key_ledger.h"
 
 namespace lh {
 namespace {
@@ -26,6 +27,20 @@ Command request_command(const std::string& verb, std::string summary, const std:
   return asking({"service " + verb, std::move(summary),
                  fmt::format("lanternhouse service {} --state ./host{}", verb, example), operands},
                 "host", verb, describe);
+}
+
+// The host gets no ledger, so it would serve a retired address, or be the sibling of a thief's
+// host.
+Secret read_given_key(const Path& file) {
+  Secret seed = require_service_key(file);
+  const Path ledger = Path(file).replace_extension(".ledger");
+  const KeyTerms terms = KeyLedger::load(ledger, IdentityKey(seed)).terms;
+  if (terms == KeyTerms()) return seed;
+  throw UsageError(fmt::format(
+      "{} says that {}, and --key would undo that; put both files in the host's keys/ folder, and "
+      "leave --key out",
+      ledger.string(),
+      terms.retirement ? "this address is retired" : "its first signing keys are superseded"));
 }
 
 Json add_request(const Arguments& arguments) {
@@ -46,7 +61,7 @@ Json add_request(const Arguments& arguments) {
                                          : std::get<Endpoint>(port.backend).to_string();
   }
   if (const Setting* key = arguments.find("key"))
-    request["key"] = to_hex(require_service_key(key->path()).bytes);
+    request["key"] = to_hex(read_given_key(key->path()).bytes);
   return request;
 }
 

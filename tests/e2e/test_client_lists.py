@@ -123,6 +123,18 @@ def test_requests_are_answered_when_their_service_is_removed(lab, network, clien
     assert "alice" in private.file.read_text()
 
 
+def test_an_add_that_waits_outlasts_a_reload_with_later_keys(lab, network):
+    valve = Valve(lab)
+    host = empty_host(lab, network, *valve.flags)
+    adding = Control(host)
+    valve.hold()
+    adding.send(command="add", name="wiki", **PORTS)
+    eventually(lambda: host.status()["services"])
+    run("service", "retire", "wiki", "--state", host.state)
+    run("reload", "--state", host.state)
+    assert "its retirement is not published" in adding.answer()["message"]
+
+
 def test_a_revoked_client_no_longer_reaches_the_host(lab, network, client):
     private, other = Private(lab, network, client), lab.client(network)
     key = run("client", "key", private.address, "--state", other.state).stdout.strip()

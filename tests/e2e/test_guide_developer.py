@@ -130,6 +130,15 @@ def test_the_command_keeps_a_name_s_address_or_takes_a_key(lab, network, tmp_pat
     assert [file.name for file in host.state.glob("keys/*")] == ["a.key"]
 
 
+def test_the_command_takes_no_key_that_its_ledger_has_retired(lab, network, tmp_path):
+    host, vault = empty_host(lab, network), tmp_path / "vault"
+    for verb in "key", "retire":
+        run("service", verb, "b", "--state", vault)
+    flags = ["--port=80=unix:a", "--framed", "--key", vault / "keys/b.key", "--state", host.state]
+    assert "is retired" in run("service", "add", "b", *flags, status=2).stderr
+    assert names(host) == []
+
+
 def test_bad_requests_are_refused_and_change_nothing(lab, network):
     host = lab.host(network, {80: "unix:a"})
     assert host.address
