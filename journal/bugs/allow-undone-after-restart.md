@@ -10,4 +10,6 @@
 
 **Tried, or wrongly guessed.** A starting host at first lifted any revocation up to 10 s after its `allow`, which could undo another host's later word. Only a descriptor that lists this host alone is now known to be older.
 
+Stamps were at first plain network time, trusted to 4 s. That lags by up to 10 s after a start, so on real processes an `allow` before a `restart` lifted a `revoke` after it.
+
 **Test.** `ClientRecord.AnAllowLiftsOnlyARevocationThatCameBeforeIt` and `ClientModel.TheLastConfirmedWordForEachClientStands`.

@@ -10,6 +10,8 @@
 
 **Tried, or wrongly guessed.** A host could refuse to serve until it has heard from every other. Then no standby could start after the first host was lost.
 
+A run that had once lived beside the one that it replaced passed for a clone ever after. So when it was killed and its host started again, `revoke` failed for 10 minutes. That mark now goes when the other run has left.
+
 **Cost.** A host that is given up, or restored into a new folder, must be forgotten once on each of the others.
 
 **Test.** `test_revocations.py::test_revoke_fails_until_a_host_that_it_once_met_has_confirmed`, `MembershipTest.AHostThatIsLongGoneIsUnconfirmedUntilItIsForgotten` and `.KnocksCarryMoreRevocationsThanFitInOne`.

@@ -9,7 +9,7 @@ namespace lh {
 // A start, a reload, a restart, `add` and the library all come through `configure`.
 class ClientKeeper {
  public:
-  // With an empty `state`, nothing is stored. `now` gives network time.
+  // With an empty `state`, nothing is stored. `now` gives the `time_of_word`.
   ClientKeeper(Scheduler& scheduler, const Path& state, std::string service,
                std::function<WallTime()> now);
 

@@ -12,8 +12,10 @@ namespace {
 using Grant = ClientDecisions::Grant;
 using Unfinished = ClientDecisions::Unfinished;
 
+// The age of a roster's entry that can confirm the time of a process that has just started.
+constexpr auto kLongestLag = 10s;
 // In seconds. Two hosts' clocks may differ by this much, and within it a revocation wins.
-constexpr std::uint32_t kClockDoubt = 4;
+constexpr std::uint32_t kClockDoubt = (kLongestLag + 2s) / 1s;
 // Whoever holds a host's keys can make up any number.
 constexpr std::size_t kMostHosts = 256;
 
@@ -41,6 +43,10 @@ bool is_in(const std::vector<T>& all, const T& one) {
 }
 
 }  // namespace
+
+WallTime time_of_word(WallTime network, WallTime wall) {
+  return std::clamp<WallTime>(wall, network, network + kLongestLag);
+}
 
 Readers ClientRecord::admitted() const {
   if (mode_ == Mode::kOpen) return std::nullopt;

@@ -9,13 +9,17 @@ namespace lh {
 
 using ClientKeys = std::vector<DhPublic>;
 
+// What orders the words of different hosts. Network time lags after a start, so the machine's clock
+// counts as far as that could explain their difference.
+WallTime time_of_word(WallTime network, WallTime wall);
+
 // All that a host has decided or heard about one service's clients, as it is stored and as it is
 // handed to the host's next process.
 struct ClientDecisions {
   // An `allow` that some host may yet answer with an earlier revocation.
   struct Grant {
     DhPublic key;
-    // Seconds of network time.
+    // In seconds, by `time_of_word`.
     std::uint32_t at = 0;
     bool of_this_run = false;
     LH_FIELDS(key, at)

@@ -312,9 +312,9 @@ void Host::take_place() {
 std::shared_ptr<ClientKeeper> Host::keeper_for(const ServiceConfig& config) {
   const auto held = stored_clients_.find(config.name);
   if (stores(config) && held != stored_clients_.end()) return held->second;
-  const auto keeper =
-      std::make_shared<ClientKeeper>(origin_.loop(), stores(config) ? state_ : Path(), config.name,
-                                     [this] { return network_time(origin_); });
+  const auto keeper = std::make_shared<ClientKeeper>(
+      origin_.loop(), stores(config) ? state_ : Path(), config.name,
+      [this] { return time_of_word(network_time(origin_), origin_.loop().wall()); });
   if (stores(config)) stored_clients_[config.name] = keeper;
   return keeper;
 }

@@ -62,20 +62,6 @@ void Membership::set_fitness(Fitness fitness) {
   decide();
 }
 
-const Sibling* Membership::better_listed() const {
-  if (!is_private() || !asks_to_share_ || fitness_ == Fitness::kLeaving) return nullptr;
-  const Sibling* best = nullptr;
-  for (const auto& [id, sibling] : siblings_) {
-    const wire::Priority& its = sibling.priority;
-    if (sibling.liveness == Liveness::kAlive && its.shared &&
-        its.preferred == self_.priority.preferred && its.fitness >= fitness_ &&
-        sibling.clients > clients_mark_ && (best == nullptr || its > best->priority)) {
-      best = &sibling;
-    }
-  }
-  return best;
-}
-
 void Membership::review_fitness() {
   const Sibling* better = better_listed();
   wire::Priority priority = self_.priority;
@@ -234,6 +220,15 @@ void Membership::note_alive(Sibling& sibling) {
   }
 }
 
+// So it was a restart, and the run that is left can have a successor of its own.
+void Membership::note_twin_left(std::uint32_t host) {
+  const auto is_twin = [host](const auto& it) {
+    return it.first.host == host && it.second.has_twin;
+  };
+  if (host != self_.id.host && std::ranges::count_if(siblings_, is_twin) == 1)
+    std::ranges::find_if(siblings_, is_twin)->second.has_twin = false;
+}
+
 void Membership::take(const wire::Knock& knock) {
   if (knock.from.id == self_.id) return;
   if (knock.you_expire && knock.your_version == self_.version) edit();
@@ -333,7 +328,9 @@ void Membership::note_silent(InstanceId id, std::uint32_t version, WallTime now)
       if (!is_leaving(sibling.priority) && !sibling.entry.points.empty())
         dropped_runs_.push_back(sibling.entry);
     }
+    const bool was_twin = sibling.has_twin;
     siblings_.erase(found);
+    if (was_twin) note_twin_left(id.host);
     changed_ = true;
     // Or each restart would rank a step lower.
     if (starting_ && !replaces_ && id.host == self_.id.host) choose_rank();

@@ -159,6 +159,7 @@ class Membership {
   void review_readers();
   void review_fitness();
   void note_alive(Sibling& sibling);
+  void note_twin_left(std::uint32_t host);
   bool must_hear(const Sibling& sibling) const;
   void seek_leader_of(const Sibling& idle);
   bool is_first() const;

@@ -33,6 +33,20 @@ ClientRecord::Source Membership::source_of(const DescriptorContents& shown) cons
   return std::ranges::all_of(shown.instances, is_earlier_run) ? kEarlierRun : kFirstLook;
 }
 
+const Membership::Sibling* Membership::better_listed() const {
+  if (!is_private() || !asks_to_share_ || fitness_ == wire::Fitness::kLeaving) return nullptr;
+  const Sibling* best = nullptr;
+  for (const auto& [id, sibling] : siblings_) {
+    const wire::Priority& its = sibling.priority;
+    if (sibling.liveness == Liveness::kAlive && its.shared &&
+        its.preferred == self_.priority.preferred && its.fitness >= fitness_ &&
+        sibling.clients > clients_mark_ && (best == nullptr || its > best->priority)) {
+      best = &sibling;
+    }
+  }
+  return best;
+}
+
 void Membership::review_grants() {
   const auto may_have_more = [](const auto& held) { return !held.second.clients; };
   if (record_->has_grants() && introduced() && std::ranges::none_of(siblings_, may_have_more) &&

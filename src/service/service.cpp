@@ -192,7 +192,8 @@ void Service::follow_membership() {
   const Membership::Sibling* leader = membership_.leader();
   if (leader != nullptr && leader->confirmed == membership_.edition()) points_.note_published();
   ClientRecord& clients = membership_.record();
-  if (origin_.roster().time_confirmed()) clients.correct_time(network_time());
+  if (origin_.roster().time_confirmed())
+    clients.correct_time(time_of_word(network_time(), origin_.loop().wall()));
   if (std::exchange(clients_version_, clients.version()) != clients.version()) on_clients();
   check_reachable();
 }

@@ -56,7 +56,7 @@ TEST(ClientRecord, NoOtherHostLetsARevokedClientOfTheSettingBackIn) {
 TEST(ClientRecord, AnAllowLiftsOnlyARevocationThatCameBeforeIt) {
   using enum ClientRecord::Source;
   for (const auto& [source, later_by, lifted] :
-       {std::tuple(kAnyHost, -6s, true), std::tuple(kAnyHost, -2s, false),
+       {std::tuple(kAnyHost, -14s, true), std::tuple(kAnyHost, -2s, false),
         std::tuple(kFirstLook, 0s, true), std::tuple(kFirstLook, 2s, false),
         std::tuple(kEarlierRun, 60s, true)}) {
     ClientRecord other = naming({kAlice});
@@ -66,6 +66,18 @@ TEST(ClientRecord, AnAllowLiftsOnlyARevocationThatCameBeforeIt) {
     own.merge(other.revocations().all(), source);
     EXPECT_EQ(own.admitted() == ClientKeys{kAlice}, lifted) << later_by.count();
   }
+}
+
+TEST(ClientRecord, AHostThatHasJustStartedRevokesLaterThanAnotherAllowed) {
+  for (const auto error : {0s, -3600s, 3600s}) {
+    ClientRecord started = naming({kAlice});
+    started.revoke("alice", kAlice, time_of_word(kNow - 10s, kNow + error));
+    ClientRecord other = naming({kAlice});
+    other.allow("alice", kAlice, time_of_word(kNow, kNow + error));
+    other.merge(started.revocations().all());
+    EXPECT_EQ(other.admitted(), ClientKeys()) << error.count();
+  }
+  EXPECT_EQ(time_of_word(kNow - 9s, kNow), kNow);
 }
 
 TEST(ClientRecord, TheSettingThatRelease040StoredStillCounts) {

@@ -383,6 +383,21 @@ TEST_F(MembershipTest, AHostThatIsLongGoneIsUnconfirmedUntilItIsForgotten) {
   EXPECT_TRUE(first.unconfirmed().empty());
 }
 
+TEST_F(MembershipTest, NoRevocationWaitsForTheDeadRunOfAHostThatWasOnceReplaced) {
+  Membership& own = start(kShared);
+  Membership& replaced = start(kShared, 7);
+  const Membership& killed = start(kShared, 7);
+  replaced.set_fitness(Fitness::kLeaving);
+  settle();
+  silent = {&replaced, &killed};
+  start(kShared, 7);
+  watch(own, replaced);
+  watch(own, killed);
+  set_revoked(own, {{1}}, true, now);
+  settle();
+  EXPECT_TRUE(own.unconfirmed().empty());
+}
+
 TEST_F(MembershipTest, AHostThatIsOpenToAllConfirmsNoRevocation) {
   Membership& first = start(kPlain);
   const Membership& open = start({});
