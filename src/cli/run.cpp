@@ -44,6 +44,9 @@ Publications read_publications(const Arguments& arguments) {
     if (endpoint != nullptr && !endpoint->is_loopback()) {
       given.fail("must be a loopback address, or other machines could reach the program");
     }
+    if (endpoint != nullptr && !endpoint->is_v4()) {
+      given.fail("must be in 127.0.0.0/8, since over ::1 all visitors would have one address");
+    }
     all.emplace_back(port.number(1, 65535), address);
   }
   return all;

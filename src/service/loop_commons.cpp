@@ -2,7 +2,27 @@
 
 #include <fmt/core.h>
 
+#include "crypto/hash.h"
+
 namespace lh {
+namespace {
+
+// Even the source address behind `run --publish` keeps an alias's last 22 bits.
+constexpr std::uint32_t kHalf = 1U << 11U;
+constexpr std::uint32_t kSources = kHalf * kHalf;
+
+// A Feistel permutation, so that an address does not tell how many sessions came before it.
+std::uint32_t shuffled(const Secret& key, std::uint32_t number) {
+  for (std::uint32_t round = 0; round < 6; ++round) {
+    ByteArray<4> input{};
+    store(input, (round * kHalf) + (number % kHalf));
+    const auto mask = load<std::uint32_t>(derive(key, "source round", {input}).bytes);
+    number = ((number % kHalf) * kHalf) + (((number / kHalf) ^ mask) % kHalf);
+  }
+  return number;
+}
+
+}  // namespace
 
 // A server that listens on every address is the same by both of those that `localhost` has.
 std::string place_of(const SocketAddress& address) {
@@ -40,6 +60,24 @@ std::shared_ptr<BackendRecord> LoopCommons::record_of(const std::string& place) 
     kept_ = records_.size();
   }
   return made;
+}
+
+ByteArray<16> LoopCommons::claim_alias(Random& random) {
+  const std::scoped_lock lock(mutex_);
+  ByteArray<16> alias{};
+  random.fill(alias);
+  if (!order_) order_ = derive(loops_.empty() ? Secret() : loops_.front(), "source order", {alias});
+  std::uint32_t source = 0;
+  do {
+    source = shuffled(*order_, next_source_++ % kSources);
+  } while (!sources_.insert(source).second && sources_.size() < kSources);
+  store(MutableBytes(alias).last(4), source);
+  return alias;
+}
+
+void LoopCommons::release_alias(const ByteArray<16>& alias) {
+  const std::scoped_lock lock(mutex_);
+  sources_.erase(load<std::uint32_t>(ByteSpan(alias).last(4)));
 }
 
 void LoopCommons::add_loop(const Secret& id) {

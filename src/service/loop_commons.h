@@ -4,7 +4,9 @@
 #include <list>
 #include <map>
 #include <mutex>
+#include <set>
 
+#include "base/random.h"
 #include "crypto/secret.h"
 #include "runtime/loop.h"
 
@@ -51,6 +53,11 @@ class LoopCommons {
  public:
   std::shared_ptr<BackendRecord> record_of(const std::string& place);
 
+  // A random alias for a session. Its source address comes again only after all others, and once it
+  // is released.
+  ByteArray<16> claim_alias(Random& random);
+  void release_alias(const ByteArray<16>& alias);
+
   // Each loop has a Host::id of its own.
   void add_loop(const Secret& id);
   std::vector<Secret> loops() const;
@@ -60,6 +67,9 @@ class LoopCommons {
   std::map<std::string, std::weak_ptr<BackendRecord>> records_;
   std::size_t kept_ = 0;
   std::vector<Secret> loops_;
+  std::optional<Secret> order_;
+  std::uint32_t next_source_ = 0;
+  std::set<std::uint32_t> sources_;
 };
 
 }  // namespace lh

@@ -33,6 +33,12 @@ std::string preamble(const Port& settings, std::uint16_t port, const ByteArray<1
 
 }  // namespace
 
+Sessions::~Sessions() {
+  commons_.count -= sessions_.size();
+  for (const auto& [id, session] : sessions_)
+    commons_.servers.commons->release_alias(session.alias);
+}
+
 void Sessions::set_ports(const Ports& ports, std::string_view address) {
   std::erase_if(offers_, [&](const auto& offer) { return !ports.contains(offer.first); });
   for (const auto& [number, port] : ports) {
@@ -179,7 +185,7 @@ HostTunnel* Sessions::begin(const Promise& promise) {
   Entry& session = sessions_[greeting.ticket.id];
   ++commons_.count;
   session.client = client;
-  random_.fill(session.alias);
+  session.alias = commons_.servers.commons->claim_alias(random_);
   session.tunnel = std::make_unique<HostTunnel>(loop_, budget_, greeting);
   session.tunnel->on_open = [this, &session](wire::StreamId stream, std::uint16_t wanted) {
     open(session, stream, wanted);
@@ -269,6 +275,7 @@ void Sessions::remove(wire::SessionId id) {
   move(session.mapped(), nullptr);
   while (release_promise(session.mapped())) continue;
   --commons_.count;
+  commons_.servers.commons->release_alias(session.mapped().alias);
   if (sessions_.empty()) on_empty();
 }
 

@@ -50,7 +50,7 @@ class Sessions {
         budget_(&commons.budget),
         room_(commons.room),
         promises_(loop, kMostPromises) {}
-  ~Sessions() { commons_.count -= sessions_.size(); }
+  ~Sessions();
 
   // Open streams stay as they are. Health checks ask for the site of that `address`.
   void set_ports(const Ports& ports, std::string_view address = {});

@@ -390,3 +390,8 @@ print(listener.accept()[0].recv(99))
                 host.shutdown(socket.SHUT_WR)
             host.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
     assert program.communicate("\n", PATIENCE)[0] == "b'whole'\n"
+
+
+def test_publishing_on_the_one_ipv6_loopback_address_is_refused(tmp_path):
+    words = ["run", "--state", tmp_path, "--publish=70=[::1]:7000", "--", "true"]
+    assert "127.0.0.0/8" in run(*words, status=2).stderr

@@ -144,6 +144,18 @@ TEST_F(BackendTest, OneThatStopsAcceptingIsBackedUpAndItsDeadSocketIsDown) {
   EXPECT_FALSE(backend->is_up());
 }
 
+TEST(Alias, NoTwoSessionsShareASourceEvenInItsLast22Bits) {
+  LoopCommons commons;
+  Random random(1);
+  const Endpoint backend = Endpoint::parse("127.0.0.1:80").value();
+  std::set<std::uint32_t> sources;
+  for (int count = 0; count < 30000; ++count) {
+    const Endpoint source = loopback_source(commons.claim_alias(random), backend).value();
+    sources.insert(load<std::uint32_t>(ByteSpan(source.ip).last(4)) << 10U);
+  }
+  EXPECT_EQ(sources.size(), 30000);
+}
+
 TEST(ProxyHeader, NamesTheSessionInAPrivateRange) {
   EXPECT_EQ(proxy_header({0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15}, 80),
             "PROXY TCP6 fd01:0203:0405:0607:0809:0a0b:0c0d:0e0f ::1 65535 80\r\n");
