@@ -188,7 +188,8 @@ int lh_stream_ready(lh_stream* stream, int timeout_ms);
 
 /* Returns how many bytes it read, or 0 at a clean end, which means that every byte has come. */
 ptrdiff_t lh_read(lh_stream* stream, void* bytes, size_t size, int timeout_ms);
-/* Returns how many bytes it took. That is all of them, unless the time ran out. */
+/* Returns how many bytes it took. That is all of them, unless the time ran out or another thread
+ * called lh_shutdown. */
 ptrdiff_t lh_write(lh_stream* stream, const void* bytes, size_t size, int timeout_ms);
 /* Ends this direction cleanly. Reading goes on. */
 int lh_shutdown(lh_stream* stream);

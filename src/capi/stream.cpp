@@ -148,6 +148,8 @@ std::ptrdiff_t Stream::write(ByteSpan bytes, const Deadline& deadline) {
   require_open(lock);
   std::size_t done = 0;
   do {
+    // What it has taken goes out ahead of an end that another thread gave meanwhile.
+    if (wrote_end_ && done > 0) break;
     if (wrote_end_) return report({LH_MISUSE, "nothing can be written after lh_shutdown"});
     if (problem_) return report_problem(lock);
     if (out_.empty()) wake_loop(lock);

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <future>
+
 #include "support/manual_scheduler.h"
 
 namespace lh::capi {
@@ -70,6 +72,16 @@ TEST_F(ClosedStream, IsNoLossOnceAllIsReadWhateverFollows) {
   pipe->take_receipt({.read = 3000});
   pipe.reset();
   EXPECT_EQ(hub->fate(), Fate::kRead);
+}
+
+TEST(WaitingWrite, SaysHowMuchItTookIfAnotherThreadEndsTheStream) {
+  const auto stream = std::make_shared<Stream>(std::make_shared<Hub>());
+  auto taken = std::async(std::launch::async,
+                          [&] { return stream->write(Bytes(1 << 20), Deadline(LH_FOREVER)); });
+  while (stream->unsent(1).empty()) std::this_thread::yield();
+  stream->shut_down();
+  EXPECT_EQ(taken.get(), std::ssize(stream->unsent(SIZE_MAX)));
+  EXPECT_EQ(stream->write(Bytes(1), Deadline(0)), LH_MISUSE);
 }
 
 TEST(FailedStream, CountsAsLostOnlyIfItsApplicationHasNotHeardOfIt) {
