@@ -33,6 +33,7 @@ class HttpExchange final : public Pipe {
   void when_reset(Task task) override;
   void finish() override;
   Delivery delivery() const override;
+  Unread left_unread() override { return application_ ? application_->left_unread() : Unread(); }
 
  private:
   Transfer pass_on(MutableBytes into);

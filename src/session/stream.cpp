@@ -164,7 +164,14 @@ void Stream::deliver(Time now) {
       line_.send(wire::frame::Credit{id_, credit}, kBusyAckDelay);
     }
   }
+  if (is_cut() && pipe_->delivery() == Delivery::kPending) note_reading();
   settle();
+}
+
+// A reader on this machine can be seen to go on, long before its socket takes any more.
+void Stream::note_reading() {
+  const std::size_t unread = pipe_->left_unread().bytes;
+  if (unread < std::exchange(unread_, unread)) splice_.moved(kFar, 0);
 }
 
 void Stream::collect(MutableBytes scratch) {

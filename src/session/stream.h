@@ -78,6 +78,7 @@ class Stream final : private StreamSide {
   std::size_t usable_credit() const { return credit_ - std::min(credit_, held_back_); }
   bool pauses_for_receipt(Time now);
   void write_out();
+  void note_reading();
   void read_once(MutableBytes scratch);
   void volunteer_receipt();
   void send_receipt(const Confirmed& confirmed, Duration delay = {});
@@ -95,6 +96,8 @@ class Stream final : private StreamSide {
   std::size_t credit_ = kBaseWindow;
   std::size_t held_back_ = 0;
   std::uint64_t received_ = 0;
+  // Once it is cut: how far the pipe's reader was behind at the last look.
+  std::size_t unread_ = 0;
   // The offset that each side has asked about, and the receipts that it has been sent.
   std::uint64_t our_question_ = 0;
   Confirmed heard_;

@@ -1,8 +1,11 @@
 """Every way for a stream to end, through every interface. Each only translates the same fate."""
 
+import fcntl
 import socket
+import struct
 import subprocess
 import sys
+import termios
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -172,3 +175,27 @@ def test_share_tells_what_became_of_a_download(lab, network, client, way, reads)
     log = site.log.read_text
     eventually(lambda: "was cut" in log() or "sent report" in log(), "word of the download")
     assert ("sent report" in log()) == reads
+
+
+def test_an_answer_that_a_reset_follows_reaches_a_slow_reader(lab, network, client):
+    size = 600_000
+
+    def answer_and_reset(stream):
+        stream.recv(4096)
+        stream.sendall(b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n" % size + bytes(size))
+        eventually(lambda: fcntl.ioctl(stream, termios.TIOCOUTQ, bytes(4)) == bytes(4))
+        stream.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+
+    address = lab.host(network, {80: lab.backend(answer_and_reset)}).address
+    socks = lab.enter_context(client.connect(address))
+    http = lab.enter_context(socket.create_connection(("127.0.0.1", client.http_port), PATIENCE))
+    for stream in http, socks:
+        stream.sendall(f"GET http://{address}/ HTTP/1.1\r\n\r\n".encode())
+        take(stream, 1000)
+    # For longer than a reader may stand still, and too little to reopen a window.
+    for _ in range(59):
+        time.sleep(0.25)
+        for stream in http, socks:
+            read_exactly(stream, 100)
+    for stream in http, socks:
+        read_exactly(stream, size - 6900)

@@ -5,7 +5,7 @@ import signal
 import sys
 
 import pytest
-from harness import eventually
+from harness import eventually, known_issue, promised
 
 # It disguises nothing, and speaks SOCKS4 alone.
 PLAIN = """
@@ -114,3 +114,14 @@ def test_what_a_transport_stores_while_it_runs_outlasts_its_crash(lab, network):
     os.kill(int(first), signal.SIGKILL)
     eventually(lambda: (kept / "pid").read_text() != first, "the next start")
     assert [(in_use / name).read_text() for name in ("key", "ticket")] == [first, "late"]
+
+
+@known_issue
+def test_a_file_that_a_transport_removes_stays_removed(lab, network):
+    first = "[ -e key ] || echo once | tee key > ticket; ls > found"
+    bridge = scripted_bridge(lab, network, first, "cat; rm -f ticket")
+    bridge.stop()
+    bridge.start()
+    eventually(bridge.lines, "the bridge's line")
+    with promised():
+        assert "ticket" not in (bridge.state / "keys/transport/found").read_text()
