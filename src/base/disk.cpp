@@ -55,6 +55,7 @@ class SavedFile::Slot {
   ~Slot() { erase(content_); }
 
   const Path& path() const { return path_; }
+  void make_folder_too() { makes_folder_ = true; }
 
   void fill(Bytes content) {
     const std::lock_guard lock(filling_);
@@ -76,7 +77,10 @@ class SavedFile::Slot {
   std::optional<std::string> store(const Bytes& content) const {
     bool agrees = false;
     if (reread_ != nullptr) failure_of([&] { agrees = reread_(path_) == content; });
-    const auto failure = failure_of([&] { replace_file(path_, content); });
+    const auto failure = failure_of([&] {
+      if (makes_folder_) make_private_folder(path_.parent_path());
+      replace_file(path_, content);
+    });
     // An earlier write may have failed only to sync.
     return failure && agrees ? failure_of([&] { sync_parent(path_); }) : failure;
   }
@@ -93,6 +97,7 @@ class SavedFile::Slot {
 
   const Path path_;
   const Reread reread_;
+  bool makes_folder_ = false;
   std::mutex filling_;
   std::optional<Bytes> content_;
   std::mutex writing_;
@@ -107,6 +112,8 @@ SavedFile::~SavedFile() {
 }
 
 const Path& SavedFile::path() const { return slot_->path(); }
+
+void SavedFile::make_folder_too() { slot_->make_folder_too(); }
 
 void SavedFile::save(Bytes content, DiskDone done) {
   slot_->fill(std::move(content));

@@ -30,6 +30,8 @@ class SavedFile {
   ~SavedFile();
 
   const Path& path() const;
+  // Before the first save. Each try at writing then makes the file's folder, if it is missing.
+  void make_folder_too();
   // `done` runs once this content or a later one is on the disk, or has failed to get there.
   void save(Bytes content, DiskDone done = {});
   // Waits for the disk. False if it refuses, and then it is for the caller to try again.

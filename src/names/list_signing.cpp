@@ -22,6 +22,22 @@ void require_replaceable(const Path& out) {
   throw UsageError(fmt::format("{} exists, and is not a signed list", out.string()));
 }
 
+using std::filesystem::perms;
+
+void allow(const Path& path, perms more) {
+  // A FAT stick has no modes to change.
+  std::error_code ignored;
+  permissions(path, more, std::filesystem::perm_options::add, ignored);
+}
+
+// Whatever the umask, since the web server is another user.
+void make_public_folder(const Path& folder) {
+  if (exists(folder)) return;
+  make_public_folder(folder.parent_path());
+  if (!create_directory(folder)) return;
+  allow(folder, perms::group_exec | perms::others_exec | perms::group_read | perms::others_read);
+}
+
 }  // namespace
 
 NameList write_next_list(const IdentityKey& publisher,
@@ -36,13 +52,9 @@ NameList write_next_list(const IdentityKey& publisher,
   for (const auto& [name, service] : names) list.entries.push_back({name, service});
   wire::save(note, LastSerial{list.serial});
 
-  using std::filesystem::perms;
-  create_directories(out.parent_path());
+  make_public_folder(absolute(out).parent_path());
   replace_file(out, sign_list(publisher, list));
-  // A FAT stick has no modes to change.
-  std::error_code ignored;
-  permissions(out, perms::group_read | perms::others_read, std::filesystem::perm_options::add,
-              ignored);
+  allow(out, perms::group_read | perms::others_read);
   return list;
 }
 

@@ -39,6 +39,7 @@ void log_changes(const NameStore::Entry& before, const NameStore::Entry& now) {
 
 NameStore::NameStore(Scheduler& scheduler, const Path& state)
     : scheduler_(scheduler), file_(scheduler, state / "keys" / "names") {
+  file_.make_folder_too();
   try {
     StoredNames stored = wire::restore<StoredNames>(file_.path()).value_or(StoredNames());
     for (const Entry& entry : stored.entries) entries_[entry.name] = entry;
@@ -127,10 +128,6 @@ void NameStore::put(Entry entry, const DiskDone& done) {
 void NameStore::save(const DiskDone& done) {
   StoredNames stored;
   for (const auto& [name, entry] : entries_) stored.entries.push_back(entry);
-  // If this fails, so does the write.
-  run_on_disk(
-      scheduler_, [folder = file_.path().parent_path()] { make_private_folder(folder); },
-      [](const auto& /*failure*/) {});
   file_.save(wire::stored_form(stored), within(scheduler_, kLongestWrite, done));
 }
 

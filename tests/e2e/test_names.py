@@ -132,3 +132,22 @@ def test_mistakes_get_one_line(lab, client, sites):
         error = run("name", *words, status=status).stderr
         assert cause in error and error.count("\n") == 1
     assert not file.with_name("list").exists()
+
+
+def test_a_signed_list_can_be_reached_by_the_web_servers_user(lab, sites):
+    folder = lab.folder("site")
+    (folder / "names.toml").write_text(f'old = "{sites.old}"\n')
+    sign = ["name", "sign", "--state", sites.host.state, "paper", "names.toml"]
+    run(*sign, f"--out=html{LIST}", cwd=folder, umask=0o027)
+    modes = [path.stat().st_mode & 0o777 for path in (folder / "html", folder / "html/.well-known")]
+    assert modes == [0o755] * 2
+
+
+def test_check_compares_the_keys_behind_a_name(lab, network, sites):
+    client, keys = lab.client(network), lab.folder("keys") / "old.signing"
+    name(client, "add", "wiki", sites.old)
+    name(client, "add", "other", sites.new)
+    sign = ["service", "sign", "old", "--state", sites.host.state, "--network", network.file]
+    run(*sign, "--for=2d", "--out", keys)
+    eventually(lambda: "own_keys" in client.ask("check", "wiki.lantern", "--keys", keys))
+    assert "another address" in client.ask("check", "other.lantern", "--keys", keys)["message"]

@@ -117,7 +117,6 @@ TEST_F(Names, AFailedWriteIsReportedAndRepeated) {
   scheduler_.advance(0s);
   EXPECT_TRUE(failure);
   remove_file(state_ / "keys");
-  make_private_folder(state_ / "keys");
   scheduler_.advance(10min);
   EXPECT_TRUE(exists(state_ / "keys/names"));
 }
