@@ -14,22 +14,26 @@ namespace lh::fuzz {
 namespace {
 
 enum Step : std::uint8_t {
-  kCreate,   // A new circuit, with this HopRequest.
-  kSay,      // A message under the hop's layer.
-  kPlain,    // A message with no layer, which is how a next hop answers.
-  kContent,  // Cells under the layer, whatever they hold.
-  kOpen,     // A channel that begins with this message.
-  kCell,     // One cell on the link, header and all.
-  kStall,    // Stop giving credit.
-  kClose,    // A channel.
-  kHangUp,   // A link.
-  kTimer,    // The next one fires early.
-  kGreet,    // A new connection, that sends these bytes.
-  kFork,     // A fork from a circuit that is a trunk: steps to skip, and its ForkRequest.
+  kCreate,    // A new circuit, with this HopRequest.
+  kSay,       // A message under the hop's layer.
+  kPlain,     // A message with no layer, which is how a next hop answers.
+  kContent,   // Cells under the layer, whatever they hold.
+  kOpen,      // A channel that begins with this message.
+  kCell,      // One cell on the link, header and all.
+  kStall,     // Stop giving credit.
+  kClose,     // A channel.
+  kHangUp,    // A link.
+  kTimer,     // The next one fires early.
+  kGreet,     // A new connection, that sends these bytes.
+  kFork,      // A fork from a circuit that is a trunk: steps to skip, and its ForkRequest.
+  kPressure,  // Polled relays tell of this queue, which may set a price on forks.
   kSteps,
 };
 // Added to a step: the next is taken before the relay has seen this one.
 constexpr std::uint8_t kHurry = 0x80;
+// In place of a fork's flaw: its pass is solved, if the price is no higher than this.
+constexpr std::uint8_t kWorked = 5;
+constexpr puzzle::Effort kMostWork = 7;
 
 struct End final : Channel::Owner {
   explicit End(std::unique_ptr<Channel> channel) : side{std::move(channel)} {
@@ -98,6 +102,7 @@ class Scene {
     if (step == kHangUp) return hang_up(which % 2);
     if (step == kTimer) return fire_timer();
     if (step == kGreet) return greet(input.piece());
+    if (step == kPressure) return press(which * 10ms);
     if (ends_.empty()) return;
     const auto chosen = ends_.begin() + static_cast<std::ptrdiff_t>(which % ends_.size());
     Side& side = (*chosen)->side;
@@ -152,8 +157,29 @@ class Scene {
     End& end = open((chain.position() > 0) != (flaw == 4) ? 1 : 0);
     end.side.position = chain.position();
     end.side.ciphers = keys.at_origin();
-    end.side.channel->append_message(
-        wire::encode<wire::Opening>(wire::CircuitFork{head, keys.seal_request(input.piece())}));
+    end.side.channel->append_message(wire::encode<wire::Opening>(
+        wire::CircuitFork{head, keys.seal_request(paid(input.piece(), chain.id(), flaw))}));
+  }
+
+  // A pass gets the salt in force, and on request real work, neither of which a fuzzer would find.
+  Bytes paid(ByteSpan bytes, const TrunkId& trunk, std::uint8_t flaw) {
+    auto request = wire::decode_padded<wire::ForkRequest>(bytes);
+    if (!request || !request->pass) return copy_of(bytes);
+    wire::Pass& pass = *request->pass;
+    const wire::Terms terms = board_.admission_.terms();
+    pass.salt ^= terms.salt;
+    if (flaw == kWorked && terms.effort <= kMostWork && solved_++ < 2) {
+      puzzle::Solver solver(wire::pass_challenge(trunk, pass), terms.effort);
+      pass.solution = solver.run(SIZE_MAX).value();
+    }
+    return wire::encode(*request);
+  }
+
+  void press(Duration queue) {
+    board_.admission_.alarm();
+    for (int count = 0; count < 8; ++count) {
+      board_.admission_.hear({.number = ++polls_, .queue = queue, .answered = true});
+    }
   }
 
   static void say(Side& side, ByteSpan message) {
@@ -194,6 +220,8 @@ class Scene {
   SystemLoop& loop_;
   HandshakeKeys& keys_;
   Random random_{1};
+  std::uint64_t polls_ = 0;
+  int solved_ = 0;
   std::array<Links, 2> neighbours_{Links(loop_, {}), Links(loop_, {})};
   std::deque<std::unique_ptr<End>> ends_;
   Links relay_;
@@ -273,6 +301,14 @@ std::vector<Script> seeds() {
       seed.bytes({kFork, 0, 0, 1}).message(wire::ForkRequest{{}, next});
     }
   }
+  Script& priced = all.emplace_back(create(start, 0, wire::KeepTrunk{}));
+  priced.bytes({kPressure, 50, kSay, 0}).message<wire::TrunkRequest>(wire::BeginVisit{255});
+  const wire::Create second{0, Bytes(1300), 1};
+  priced.bytes({kFork, 0, 0, 0}).message(wire::ForkRequest{{}, second});
+  priced.bytes({kFork, 0, 0, kWorked}).message(wire::ForkRequest{{}, second, wire::Pass{1}});
+  priced.bytes({kSay, 0}).message<wire::TrunkRequest>(wire::BeginVisit{0});
+  priced.bytes({kFork | kHurry, 0, 0, 0}).message(wire::ForkRequest{{}, second});
+  priced.bytes({kFork, 0, 0, 0}).message(wire::ForkRequest{{}, second, wire::Pass{1, 0, {9}}});
   all.push_back(create(create(start, 2, wire::Await{}), 3, wire::Join{{}, some}));
   all.back().bytes({kContent, 0}).piece(some).bytes({9, kClose, 1});
   all.push_back(create(start, 3, wire::ToDirectory{some}).bytes({kGreet, 0}).piece(Bytes(200, 1)));
