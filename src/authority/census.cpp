@@ -13,6 +13,8 @@
 namespace lh {
 namespace {
 
+// By the roster's time, so that entries have been made which could have granted it.
+constexpr Duration kWholeFormAlone = 15s;
 using wire::Standing;
 
 // Three beats missed, or a closed connection and time enough to make another.
@@ -261,15 +263,22 @@ bool Census::is_damped(const Watched& relay) {
 
 // With two addresses it wishes for both forms, so that the first address is listed even when too
 // few authorities can reach the second. The longer form sorts later, and wins.
-void Census::wish_listing(const Watched& relay, std::vector<wire::Wish>& wishes) {
+void Census::wish_listing(Watched& relay, std::vector<wire::Wish>& wishes) {
   const RosterState& state = view_->state();
   const wire::Description& whole = relay.description;
+  const WallTime since = std::exchange(relay.renewing_since, std::nullopt).value_or(view_.now());
   if (relay.addresses.empty() || relay.addresses.front().reachable != true) return;
   const std::optional<bool> second = relay.addresses.back().reachable;
   if (second != false && listed_as(state, whole)) return;
   if (silent(whole.id, kMissedAfterBeat, 0s) || refusal_of(view_, whole)) return;
   if (is_damped(relay)) return;
   if (second == true) wishes.emplace_back(whole);
+  // An entry that grants both forms changes the relay's kin twice, and a guard may lose its role.
+  const RelayInfo* listed = view_->find(whole.id);
+  if (second != false && listed != nullptr && listed->addresses == whole.addresses) {
+    relay.renewing_since = since;
+    if (state.time < since + kWholeFormAlone) return;
+  }
   wire::Description shorter = whole;
   shorter.addresses.resize(1);
   if (whole.addresses.size() > 1 && !listed_as(state, shorter)) wishes.emplace_back(shorter);

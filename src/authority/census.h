@@ -54,6 +54,8 @@ class Census {
     // When it was last heard after missing a beat.
     Time late_at = Time::min();
     std::optional<Time> hung_up;
+    // Since when this authority has wished to renew a listing that has both its addresses.
+    std::optional<WallTime> renewing_since;
     std::optional<wire::LoadReport> load;
   };
 
@@ -66,7 +68,7 @@ class Census {
   void count_missing();
   void count_late();
   bool is_damped(const Watched& relay);
-  void wish_listing(const Watched& relay, std::vector<wire::Wish>& wishes);
+  void wish_listing(Watched& relay, std::vector<wire::Wish>& wishes);
   void wish_removals(const RelayInfo& relay, std::vector<wire::Wish>& wishes) const;
   void wish_rings(std::vector<wire::Wish>& wishes) const;
 

@@ -594,6 +594,32 @@ TEST_F(PublicRules, ASecondAddressIsListedOnlyOnceItAnswers) {
   EXPECT_EQ(roster().find(relay.id)->addresses, relay.addresses);
 }
 
+TEST_F(PublicRules, AGuardWithTwoAddressesKeepsItsRoleAtAnyBandwidth) {
+  found_apart();
+  const NodeId id = roster().pick(random_, Purpose::kGuard)->id;
+  wire::Description& guard = relays_.at(id);
+  guard.addresses.push_back(Endpoint::parse("[2001:db8::1]:9").value_or(Endpoint()));
+  census_.enrol(guard);
+  run(3s);
+  ASSERT_EQ(roster().find(id)->addresses.size(), 2);
+  guard.bandwidth = 1;
+  census_.enrol(guard);
+  run(3s);
+  EXPECT_EQ(roster().find(id)->declared, 1);
+  EXPECT_TRUE(roster().find(id)->guard);
+}
+
+TEST_F(PublicRules, ASlowGuardCanLoseItsRoleByMoving) {
+  found_apart();
+  wire::Description& guard = relays_.at(roster().pick(random_, Purpose::kGuard)->id);
+  guard.bandwidth = 1;
+  guard.addresses = {Endpoint::parse(at(99)).value()};
+  census_.enrol(guard);
+  run(3s);
+  ASSERT_EQ(roster().find(guard.id)->addresses, guard.addresses);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(roster().find(guard.id)->guard), "guard");
+}
+
 TEST_F(Rules, MotionsBarApproveAndSetFamilies) {
   found();
   const Family family{{7}};

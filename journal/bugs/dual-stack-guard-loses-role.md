@@ -1,0 +1,14 @@
+# A guard with two addresses lost its role at a reload
+
+**Found by** a model tester.
+
+**How it showed.** Its operator lowered `bandwidth` to under 1 MB/s, and its hosts drew new guards.
+
+**Cause.** Authorities wished both for its whole description and for a form with only the first address. One entry granted both, so its kin changed twice, and its role was judged again by its new weight.
+
+**Fix.** For a relay that is listed with both addresses, the shorter form is wished for only once the second has failed a probe, or 15 s of entries have not granted the whole.
+
+**Still open.** A guard under the least weight whose kin really changes, as by a move to another subnet, loses its role: `PublicRules.ASlowGuardCanLoseItsRoleByMoving`. The cure is to ask for that weight only of a relay with no class.
+That changes what an entry holds, so authorities of two releases would disagree on it. It needs a switch that they vote on.
+
+**Test.** `PublicRules.AGuardWithTwoAddressesKeepsItsRoleAtAnyBandwidth`.
