@@ -27,7 +27,7 @@ GuardFeeds::GuardFeeds(Scheduler& scheduler, Links& links, Random& random, Roste
       amber_(scheduler, links, roster, random,
              {.lazy = options_.lazy,
               .hosting = !options_.lazy,
-              .sources = [this] { return in_use(Colour::kAmber); },
+              .sources = [this] { return sources(Colour::kAmber); },
               .not_before = [this] { return guards_.resting_until(Colour::kAmber); },
               .reserves = [this] { return stored(Colour::kAmber); },
               .has_guards = [this] { return has_guards(); },
@@ -36,7 +36,7 @@ GuardFeeds::GuardFeeds(Scheduler& scheduler, Links& links, Random& random, Roste
       blue_(scheduler, links, roster, random,
             {.lazy = options_.lazy,
              .hosting = !options_.lazy,
-             .sources = [this] { return in_use(Colour::kBlue); },
+             .sources = [this] { return sources(Colour::kBlue); },
              .not_before = [this] { return guards_.resting_until(Colour::kBlue); },
              .reserves = [this] { return stored(Colour::kBlue); },
              .only_guards = true}),
@@ -127,6 +127,11 @@ void GuardFeeds::end_pause(Colour colour) {
 std::vector<Peer> GuardFeeds::in_use(Colour colour) const {
   const RelayInfo* guard = guards_.current(colour);
   return guard != nullptr ? std::vector{peer_of(*guard)} : std::vector<Peer>();
+}
+
+// It takes a roster to find out that a bridge leads nowhere, so each is asked for the first one.
+std::vector<Peer> GuardFeeds::sources(Colour colour) const {
+  return guards_.uses_bridges() && roster_->height() == 0 ? stored(colour) : in_use(colour);
 }
 
 std::vector<Peer> GuardFeeds::stored(Colour colour) const {

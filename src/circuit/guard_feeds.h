@@ -52,6 +52,7 @@ class GuardFeeds {
  private:
   Follower& follower_of(Colour colour) { return colour == Colour::kAmber ? amber_ : blue_; }
   std::vector<Peer> in_use(Colour colour) const;
+  std::vector<Peer> sources(Colour colour) const;
   std::vector<Peer> stored(Colour colour) const;
   std::vector<Peer> all_stored() const;
   std::vector<Peer> outsiders(std::size_t most) const;

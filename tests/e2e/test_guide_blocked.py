@@ -120,11 +120,11 @@ def start_proxy(lab, world, scheme):
     return SimpleNamespace(ip=ip, url=f"{scheme}://me:{password}@{ip}:1080", process=process)
 
 
-def start_bridge(lab, world, colour):
+def start_bridge(lab, world, colour, network=None):
     machine, ip, _ = world.internet.machine()
     guide = Guide("blocked.md", lab.folder("guide"), {"amber": colour, "bridge.example.org": ip})
     words = shlex.split(guide.take("Running a bridge"))[1:]
-    bridge = lab.daemon(*words, "--network", world.file, prefix=machine.prefix)
+    bridge = lab.daemon(*words, "--network", (network or world).file, prefix=machine.prefix)
     bridge.ip, bridge.line = ip, eventually(bridge.lines, "the bridge's line")[0]
     return bridge
 
@@ -335,3 +335,14 @@ def test_an_application_goes_through_a_proxy_or_through_a_transport_that_it_runs
         route = ["", port, *(bridge.line for bridge in bridges)]
         python_check(folder, world.file, "indirect", *route, prefix=machine.prefix)
     assert dialled() == {bridge.ip for bridge in bridges}
+
+
+def test_a_first_start_gets_past_bridges_that_have_no_roster(lab, world, network):
+    """The first two serve a network that their machines cannot reach."""
+    flags = [
+        f"--bridge={start_bridge(lab, world, colour, served).line}"
+        for served in (network, world)
+        for colour in ("amber", "blue")
+    ]
+    machine, _ = world.blocking_all()
+    both_ends(lab, world, machine, *flags)
