@@ -4,53 +4,10 @@
 
 #include <set>
 
-#include "base/error.h"
-#include "crypto/text.h"
+#include "access/route_mark.h"
 
 namespace lh {
 namespace {
-
-constexpr std::string_view kIndirectMark = "indirect";
-constexpr std::string_view kMarkFormat = "route-1";
-
-// By their options' names. Their values stay off the disk: they hold passwords, and name bridges.
-std::vector<std::string> restrictions_of(const AccessSettings& access) {
-  std::vector<std::string> names;
-  if (access.proxy) names.emplace_back("upstream-proxy");
-  if (!access.bridges.empty()) names.emplace_back("bridge");
-  if (!access.ports.empty()) names.emplace_back("reachable-ports");
-  if (access.source) names.emplace_back("source");
-  return names;
-}
-
-// What the mark names, and these settings lack.
-std::vector<std::string> dropped(std::string_view mark, const AccessSettings& access) {
-  std::vector<std::string> names = words_of(trimmed(mark));
-  // Release 0.2.0 left an empty file, for either.
-  if (names.size() < 2 || names.front() != kMarkFormat) {
-    if (access.proxy || !access.bridges.empty()) return {};
-    return {"upstream-proxy or bridge"};
-  }
-  std::erase(names, kMarkFormat);
-  for (const std::string& name : restrictions_of(access)) std::erase(names, name);
-  return names;
-}
-
-void keep_route(const Path& state, const AccessSettings& access) {
-  const Path file = state / kIndirectMark;
-  const auto before = read_file(file);
-  const auto missing = before ? dropped(text_of(*before), access) : std::vector<std::string>();
-  if (!missing.empty() && !access.forget_route) {
-    throw UsageError(
-        fmt::format("{} was last used with {}, and would now dial without; set that again, or "
-                    "give --forget-route once",
-                    state.string(), fmt::join(missing, " and ")));
-  }
-  const std::vector<std::string> names = restrictions_of(access);
-  if (names.empty()) return before ? remove_file(file) : void();
-  const std::string mark = fmt::format("{} {}\n", kMarkFormat, fmt::join(names, " "));
-  if (!before || text_of(*before) != mark) replace_file(file, bytes_of(mark));
-}
 
 Transport::Options transport_options(const AccessSettings& access, const Path& state) {
   std::set<std::string> methods;
@@ -65,12 +22,13 @@ Transport::Options transport_options(const AccessSettings& access, const Path& s
 
 Access::Access(Loop& loop, const Path& state, AccessSettings settings)
     : loop_(loop), settings_(std::move(settings)) {
-  if (!state.empty()) keep_route(state, settings_);
+  if (!state.empty()) {
+    require_route(state, settings_);
+    if (!settings_.on_trial) note_route(state, settings_);
+  }
   if (settings_.bridges.empty() || settings_.transport_proxy) return;
   transport_.emplace(loop, transport_options(settings_, state));
 }
-
-bool Access::was_indirect(const Path& state) { return exists(state / kIndirectMark); }
 
 const BridgeLine* Access::find_bridge(const NodeId& id) const {
   const auto found = std::ranges::find(settings_.bridges, id, &BridgeLine::id);

@@ -9,13 +9,8 @@ namespace lh {
 // The route that a user's settings ask for. It must outlive the client or host that uses it.
 class Access final : public Route {
  public:
-  // Notes in the folder, if any, which kinds of setting it has. Throws Error, or UsageError if one
-  // that was noted is missing.
+  // Keeps to the route of the folder, if any, and throws as route_mark.h says.
   Access(Loop& loop, const Path& state, AccessSettings settings);
-
-  // Whether the last daemon in that folder had any such setting. One that is started for the user
-  // has none, and must not take its place.
-  static bool was_indirect(const Path& state);
 
   bool allows(const NodeId& id, const Endpoint& address) const override;
   Opening open(const NodeId& id, const Endpoint& address, Opened opened) override;

@@ -29,6 +29,8 @@ struct AccessSettings {
   std::optional<Endpoint> transport_proxy;
   // The operator means to go without some of these, which the state folder has used.
   bool forget_route = false;
+  // The folder is on loan, so its route is left for `note_route` once the loan is final.
+  bool on_trial = false;
 };
 
 // Throws UsageError.

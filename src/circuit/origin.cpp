@@ -473,7 +473,10 @@ void Origin::check_ready() {
   if (!std::exchange(ready_, ready) && ready) on_ready();
 }
 
+bool Origin::is_asleep() const { return options_.route != nullptr && !options_.route->is_on(); }
+
 std::optional<std::string> Origin::trouble() const {
+  if (is_asleep()) return "it is asleep";
   const auto amber = trouble(Colour::kAmber);
   return amber ? amber : trouble(Colour::kBlue);
 }

@@ -91,6 +91,7 @@ class Origin {
   void rejoin(GuardFeeds::Rejoined done) { feeds_.rejoin(std::move(done)); }
   // Whether it has a roster and a stem of each colour that it needs; if not, why not.
   std::optional<std::string> trouble() const;
+  bool is_asleep() const;
   // A sentence that says to upgrade, if this release is too old for the network.
   std::optional<std::string> too_old() const;
   // The same, for one colour alone.

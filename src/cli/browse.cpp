@@ -5,7 +5,7 @@
 #include <csignal>
 #include <nlohmann/json.hpp>
 
-#include "access/access.h"
+#include "access/route_mark.h"
 #include "base/error.h"
 #include "base/log.h"
 #include "cli/commands.h"
@@ -47,7 +47,7 @@ class OwnClient {
     if (process_ && process_->exit_status() != 0 && ++failures_ == kMostFailures) {
       throw Error("the client could not start");
     }
-    if (Access::was_indirect(arguments_["state"].path())) {
+    if (was_indirect(arguments_["state"].path())) {
       throw Error(
           "this client last had a proxy, bridges, a list of ports or a source, and a new one would "
           "dial directly; "

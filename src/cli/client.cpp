@@ -101,11 +101,11 @@ int run_client(const Arguments& arguments) {
                          std::bind_front(&Client::connect, &client), client.proxy_options());
   }
   answer_keys(daemon.control(), node.keyring(daemon.state()));
-  answer_network_status(daemon.control(), client.roster());
+  answer_network_status(daemon.control(), client.origin());
   answer_sleep(daemon, node);
   std::list<Forward> forwards;
   for (const auto& [local, destination] : routes) {
-    forwards.emplace_back(daemon.loop(), daemon.state(), local, destination);
+    forwards.emplace_back(daemon.loop(), daemon.state(), local, destination).log_no_address();
   }
   // Each new state of a large roster takes megabytes for a moment, which the allocator would keep.
   const auto trimming = client.roster().subscribe([&] {

@@ -90,7 +90,8 @@ std::string relay_lines(const Json& answer, bool each) {
 
 std::string network_text(const Json& answer, bool each_relay) {
   const Height height = answer.value("height", Height{});
-  const char* unusable = height > 0 ? "NOT USABLE: it needs more relays" : "NOT USABLE";
+  const bool lacks_relays = height > 0 && !answer.value("cut_off", false);
+  const char* unusable = lacks_relays ? "NOT USABLE: it needs more relays" : "NOT USABLE";
   std::string text =
       fmt::format("Roster: entry {}, {}\n", height, answer.at("usable") ? "usable" : unusable);
   if (answer.at("trouble").is_string()) text += "Trouble: " + answer.value("trouble", "") + "\n";

@@ -1,6 +1,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "access/route_mark.h"
 #include "base/error.h"
 #include "base/log.h"
 #include "cli/commands.h"
@@ -119,7 +120,8 @@ class Tenure {
                            {"metrics", metrics_name_},      {"take-over", given.takes_over}};
                  },
                  .metrics = [this] { return metrics_ ? metrics_->descriptor() : -1; },
-                 .needs_restart = [&] { return arguments.needs_restart(Reloadable::options()); }}) {
+                 .needs_restart = [&] { return arguments.needs_restart(Reloadable::options()); },
+                 .next_state = [&] { return arguments.reread()["state"].path(); }}) {
     lender_.on_replaced = [this] {
       if (metrics_) metrics_->stop_accepting();
     };
@@ -133,6 +135,9 @@ class Tenure {
       daemon.take_place();
       host.take_place();
       if (loan_.metrics) metrics_.emplace(daemon.loop(), std::move(loan_.metrics), pages_);
+    };
+    replacement_->on_succeeded = [&daemon, access = read_access(arguments)] {
+      note_route(daemon.state(), access);
     };
     replacement_->on_failed = [&](const std::string& why) {
       daemon.give_up("the running host was not replaced, and goes on: " + why);
@@ -154,7 +159,7 @@ class Tenure {
 
 int serve(const Arguments& arguments) {
   Host::Options options;
-  const AccessSettings settings = read_access(arguments);
+  AccessSettings settings = read_access(arguments);
   options.pin_third_hop = arguments.flag("pin-third-hop");
   if (const Setting* capacity = arguments.find("capacity")) {
     options.capacity = std::min<std::uint64_t>(capacity->rate() / 1000, UINT32_MAX);
@@ -179,6 +184,7 @@ int serve(const Arguments& arguments) {
         read_secret({.value = loan.terms["host-id"].get<std::string>(), .origin = "host-id"});
   options.on_trial = static_cast<bool>(loan.lender);
   daemon.watch_disk();
+  settings.on_trial = static_cast<bool>(loan.lender);
   node::Node node(daemon.loop(), daemon.state(), settings);
   Host& host = node.start_host(daemon.state(), options, loops);
   warn_of_loopback(std::exchange(options.services, {}));
@@ -213,7 +219,7 @@ int serve(const Arguments& arguments) {
     tenure.stop_replacing();
     node.drain_host(hurried ? 0s : given.drain, stop);
   };
-  answer_network_status(daemon.control(), host.origin().roster());
+  answer_network_status(daemon.control(), host.origin());
   answer_sleep(daemon, node);
   return daemon.run([&] { return node.host_status(); });
 }

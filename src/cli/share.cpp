@@ -65,7 +65,7 @@ int serve_site(const Arguments& arguments, const std::string& role, const drop::
   service.key = Secret::generate();
   host.add(service);
   answer_rejoin(daemon.control(), host);
-  answer_network_status(daemon.control(), host.origin().roster());
+  answer_network_status(daemon.control(), host.origin());
   answer_sleep(daemon, node);
   host.on_reachable = [&](const std::string& /*name*/, const ServiceKey& key) {
     daemon.print(fmt::format("http://{}/", format_address(key)));

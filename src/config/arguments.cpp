@@ -73,7 +73,7 @@ const Option* Arguments::first_change(const Arguments& now,
 }
 
 Arguments Arguments::reread(const std::vector<std::string_view>& changeable) const {
-  Arguments now(options_, flags_);
+  Arguments now = reread();
   if (const Option* option = first_change(now, changeable)) {
     const std::vector<Setting> given = now.all(option->name);
     (given.empty() ? now : given.front())
@@ -83,7 +83,7 @@ Arguments Arguments::reread(const std::vector<std::string_view>& changeable) con
 }
 
 bool Arguments::needs_restart(const std::vector<std::string_view>& changeable) const {
-  return first_change(Arguments(options_, flags_), changeable) != nullptr;
+  return first_change(reread(), changeable) != nullptr;
 }
 
 Path default_state(std::string_view role) {

@@ -34,8 +34,9 @@ struct Option {
 class Arguments : public Setting {
  public:
   Arguments(std::vector<Option> options, Setting flags);
-  // The same flags over the file as it is now. Throws UsageError, also if any but these options
-  // has changed.
+  // The same flags over the file as it is now. Throws UsageError.
+  Arguments reread() const { return {options_, flags_}; }
+  // Also if any but these options has changed.
   Arguments reread(const std::vector<std::string_view>& changeable) const;
   // Whether one of the others has. Throws UsageError for a mistake in the file.
   bool needs_restart(const std::vector<std::string_view>& changeable) const;

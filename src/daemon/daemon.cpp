@@ -129,8 +129,6 @@ Json Daemon::completed(const Json& of_role) const {
   }
   if (is_asleep()) {
     answer.update({{"healthy", false}, {"trouble", "it is asleep"}, {"asleep", true}});
-    if (!answer.contains("services")) return answer;
-    for (Json& service : answer["services"]) service["reachable"] = false;
   }
   return answer;
 }

@@ -1,6 +1,7 @@
 #include "daemon/lender.h"
 
 #include <fmt/core.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include "base/error.h"
@@ -12,6 +13,13 @@ namespace {
 
 // For the new process to open its control socket, and for requests that are on their way here.
 constexpr Duration kLastRequests = 1s;
+
+bool leads_to(const Path& path, int open_folder) {
+  struct stat named {};
+  struct stat held {};
+  return stat(path.c_str(), &named) == 0 && fstat(open_folder, &held) == 0 &&
+         named.st_dev == held.st_dev && named.st_ino == held.st_ino;
+}
 
 }  // namespace
 
@@ -74,7 +82,14 @@ void Lender::restart(const Json& request, const Reply& reply) {
   if (getpid() == 1) {
     throw Error("this host is its container's first process, whose end would end the new one too");
   }
-  started_ = daemon_.loop().adopt(program_.start_again("--replace").release());
+  // The new process would find that one's lock free, and serve the same backends under new keys.
+  if (const Path state = role_.next_state(); !leads_to(state, daemon_.lock())) {
+    throw Error(
+        fmt::format("{} is not this host's state folder, and a restart cannot change that; stop "
+                    "the host, move the folder there, and start it",
+                    state.string()));
+  }
+  started_ = daemon_.loop().adopt(program_.start_again("--replace", "--forget-route").release());
   restarting_ = reply;
   started_->when_broken([this] {
     std::exchange(restarting_, std::nullopt)

@@ -16,6 +16,8 @@ class Lender {
     std::function<int()> metrics;
     // Whether its file has changed in a way that a reload refuses. Throws UsageError.
     std::function<bool()> needs_restart;
+    // The state folder that its file names now.
+    std::function<Path()> next_state;
   };
 
   Lender(Daemon& daemon, Role role);

@@ -193,6 +193,15 @@ void answer_network_status(ControlServer& control, const RosterView& view) {
   });
 }
 
+void answer_network_status(ControlServer& control, Origin& origin) {
+  control.handle("network", {}, [&origin](const Json& /*request*/, const Reply& reply) {
+    Json answer = network_json(origin.roster());
+    if (const auto why = origin.trouble(); why && answer["usable"] == true)
+      answer.update({{"usable", false}, {"cut_off", true}, {"trouble", *why}});
+    reply.send(answer);
+  });
+}
+
 void answer_network_status(ControlServer& control, const Authority& authority) {
   control.handle("network", {}, [&authority](const Json& /*request*/, const Reply& reply) {
     reply.send(network_json(authority));

@@ -97,6 +97,7 @@ void Replacement::look() {
       why = fmt::format("service '{}': {}", service.value("name", ""), *lack);
   }
   if (behind == 0) {
+    if (!commit()) return;
     // A lender that has died is noticed by `read`.
     lender_->write(bytes_of(json_line({{"command", "leave"}}) + "\n"));
     return;
@@ -110,6 +111,16 @@ void Replacement::look() {
   next_look_.start(kLookGap + 10 * (loop_.now() - began), [this] { look(); });
 }
 
+bool Replacement::commit() {
+  try {
+    on_succeeded();
+  } catch (const Error& error) {
+    on_failed(error.what());
+    return false;
+  }
+  return true;
+}
+
 // All that can come is the answer to `leave`, or the end.
 void Replacement::read() {
   ByteArray<256> block{};
@@ -117,6 +128,7 @@ void Replacement::read() {
     return lender_->when_readable([this] { read(); });
   }
   next_look_.stop();
+  if (!commit()) return;
   predecessor_->opens_streams_until = loop_.now() + kLastStreams;
   await_exit(loop_.now() + lenders_drain_);
   on_done();

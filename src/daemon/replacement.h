@@ -36,12 +36,15 @@ class Replacement {
   // This host is stopping, so the lender must stay.
   void call_off() { next_look_.stop(); }
 
+  // For what a failed replacement must not store. It may run twice, and may throw Error.
+  Callback<> on_succeeded;
   // One of these comes. After the first, the lender has let go of the folder, or has died.
   Callback<> on_done;
   Callback<std::string> on_failed;
 
  private:
   void look();
+  bool commit();
   void read();
   void await_exit(Time latest);
 

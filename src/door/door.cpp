@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "base/log.h"
 #include "door/door_pipe.h"
+#include "proxy/failure.h"
 #include "wire/codec.h"
 
 namespace lh {
@@ -122,7 +123,9 @@ class Door::Passage {
     }
     if (got.status != Transfer::kDone) return end("the client has stopped");
     if (verdict_.empty()) return open(pump);
-    const Json failure = Json::parse(verdict_);
+    Json failure = Json::parse(verdict_);
+    if (failure.contains("moved_to") && !door_.tells_addresses)
+      failure["message"] = describe(Fault::kRetired).meaning;
     end(failure.value("error", "") + ": " + failure.value("message", "") + " " +
         failure.value("advice", ""));
   }

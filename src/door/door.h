@@ -43,6 +43,8 @@ class Door {
 
   // For each application: nothing after a clean end of both directions, and otherwise why not.
   Callback<const std::optional<std::string>&> on_ended;
+  // Whether that may name the address to which a service has moved.
+  bool tells_addresses = true;
 
  private:
   class Passage;

@@ -11,6 +11,8 @@ class Forward {
   // Throws Error if it cannot listen.
   Forward(SystemLoop& loop, const Path& state, const Endpoint& local, wire::DoorRequest target);
   Endpoint endpoint() const { return listener_->endpoint(); }
+  // For a daemon, whose log stays on a disk.
+  void log_no_address() { door_.tells_addresses = false; }
 
  private:
   wire::DoorRequest destination_;

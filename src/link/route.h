@@ -32,6 +32,8 @@ class Route {
   virtual std::vector<Bridge> bridges() const = 0;
   // What to check or to set when nobody answers.
   virtual std::string advice() const = 0;
+  // False while its node is asleep.
+  virtual bool is_on() const { return true; }
 };
 
 }  // namespace lh

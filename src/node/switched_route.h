@@ -16,7 +16,7 @@ class SwitchedRoute final : public Route {
   void switch_off();
   // Those connections now fail, and the dials that were waiting begin.
   void switch_on();
-  bool is_on() const { return on_; }
+  bool is_on() const override { return on_; }
   // From now on it allows no other peer.
   void keep_to(std::vector<NodeId> peers) { only_ = std::move(peers); }
 

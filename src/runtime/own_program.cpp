@@ -44,8 +44,10 @@ std::pair<dev_t, ino_t> OwnProgram::identity() const {
   return {facts.st_dev, facts.st_ino};
 }
 
-FileDescriptor OwnProgram::start_again(const std::string& flag) const {
+FileDescriptor OwnProgram::start_again(const std::string& flag, const std::string& spent) const {
   std::vector<std::string> words = own_arguments();
+  std::erase_if(words,
+                [&](const std::string& word) { return word.substr(0, word.find('=')) == spent; });
   if (std::ranges::count(words, flag) == 0) words.push_back(flag);
   std::vector<char*> argv;
   argv.reserve(words.size() + 1);

@@ -14,10 +14,10 @@ class OwnProgram {
 
   // Whether that path now leads to another file.
   bool has_changed() const { return identity() != started_from_; }
-  // Runs what is now at that path, with this process's arguments, `flag`, and the same output. It
-  // is nobody's child but the service manager's, which so learns how it ends. The socket that is
-  // returned breaks when it does. Throws Error.
-  FileDescriptor start_again(const std::string& flag) const;
+  // Runs what is now at that path, with this process's arguments less the switch `spent`, `flag`,
+  // and the same output. It is nobody's child but the service manager's, which so learns how it
+  // ends. The socket that is returned breaks when it does. Throws Error.
+  FileDescriptor start_again(const std::string& flag, const std::string& spent) const;
 
  private:
   std::pair<dev_t, ino_t> identity() const;

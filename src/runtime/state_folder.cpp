@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "base/error.h"
+#include "runtime/folder_owner.h"
 
 namespace lh {
 namespace {
@@ -43,6 +44,7 @@ std::optional<FolderLock> FolderLock::try_to_take(const Path& folder) {
 StateFolder::StateFolder(Path path, std::optional<FolderLock> lock)
     : path_(std::move(path)), lock_(lock ? std::move(*lock) : claim(path_)) {
   const Path file = path_ / "version";
+  require_own(file);
   const std::optional<Bytes> version = read_file(file);
   // A crash can leave a file empty, or full of zeros. Each other file names its own format.
   if (!version || std::ranges::all_of(*version, [](std::uint8_t byte) { return byte <= ' '; })) {

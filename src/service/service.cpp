@@ -376,6 +376,7 @@ void Service::check_reachable() {
 
 std::optional<std::string> Service::trouble() const {
   if (stopping_) return "it is stopping";
+  if (origin_.is_asleep()) return origin_.trouble();
   if (siblings_.superseded()) return std::string(kSuperseded);
   if (retirement()) {
     const Publisher::Status published = publisher_.status();

@@ -1,5 +1,6 @@
 """What relays and hosts say of themselves is true, however they are started."""
 
+import json
 import re
 import shutil
 import subprocess
@@ -7,6 +8,7 @@ import subprocess
 from harness import BINARY, Host, eventually, run
 from harness.drops import after
 from harness.scenarios import needs_namespaces
+from harness.valves import Valve
 from test_machine_faults import delay_syncs
 from test_operators import metrics
 
@@ -100,3 +102,18 @@ def test_a_relay_needs_the_ip_version_that_all_have(lab):
     assert "needs an IPv4 address" in refusal.stderr
     relay = lab.daemon("relay", *flags, "--advertise", f"127.0.0.1:{port}")
     eventually(lambda: relay.status().get("listed"))
+
+
+def test_the_network_is_not_usable_for_a_client_that_reaches_no_relay(lab, network):
+    valve = Valve(lab)
+    client = lab.client(network, *valve.flags)
+
+    def status():
+        return json.loads(run("network", "status", "--json", "--state", client.state).stdout)
+
+    eventually(lambda: status()["usable"])
+    valve.hold()
+    valve.break_links()
+    eventually(lambda: not status()["usable"])
+    valve.release()
+    eventually(lambda: status()["usable"])

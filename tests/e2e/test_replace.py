@@ -11,6 +11,7 @@ from pathlib import Path
 
 import pytest
 from harness import BINARY, PATIENCE, Host, echo, eventually, read_all, read_exactly, run
+from harness.enclosed import needs_root
 from harness.replicas import Replicas, service_of, visit
 from harness.valves import Valve
 from test_health import healthz
@@ -222,7 +223,7 @@ def test_added_services_are_kept_and_an_ephemeral_ones_program_is_told(lab, site
 class Unit:
     """A host under a stand-in for systemd, from a copy of the program that can be upgraded."""
 
-    def __init__(self, lab, network):
+    def __init__(self, lab, network, *flags):
         folder = lab.folder("unit")
         self.program, self.config = folder / "lanternhouse", folder / "host.toml"
         self.program.symlink_to(BINARY)
@@ -231,7 +232,7 @@ class Unit:
         self.manager.bind("")
         self.manager.settimeout(PATIENCE)
         env = {"NOTIFY_SOCKET": "@" + self.manager.getsockname()[1:].decode()}
-        words = ["serve", "--network", network.file, "--config", self.config]
+        words = ["serve", "--network", network.file, "--config", self.config, *flags]
         self.first = lab.own(Host(folder, words, program=self.program, env=env))
         assert self.manager.recv(100) == b"READY=1"
         self.pid = self.first.pid
@@ -276,3 +277,41 @@ def test_the_units_reload_restarts_for_an_upgrade_or_a_setting_that_takes_it(lab
     unit.expect_restart(host.ask("restart"))
     assert client.get(address) == b"hello" and service_of(host)["reachable"]
     unit.program.unlink()
+
+
+def test_a_restart_does_not_repeat_forget_route(lab, network):
+    unit = Unit(lab, network, "--forget-route")
+    direct = unit.config.read_text()
+    unit.config.write_text(direct + f'upstream-proxy = "{Valve(lab).flags[1]}"\n')
+    unit.expect_restart(unit.first.ask("restart"))
+    unit.config.write_text(direct)
+    assert "the old one goes on" in unit.first.ask("restart").get("message", "")
+    assert "last used with upstream-proxy" in unit.first.log.read_text()
+
+
+def test_a_failed_replacement_leaves_the_route_as_it_was(site, old, stuck):
+    stuck[0].kill()
+    in_place(site.replace(old, "direct"))
+
+
+def test_a_restart_starts_no_second_host_in_another_folder(lab, network):
+    unit = Unit(lab, network)
+    state, moved = unit.first.state, unit.first.state.with_name("moved")
+    assert unit.first.address
+    state.rename(moved)
+    refusal = run("restart", "--state", moved, status=1, timeout=PATIENCE).stderr
+    assert "is not this host's state folder" in refusal and not state.exists()
+    moved.rename(state)
+    unit.expect_restart(unit.first.ask("restart"))
+
+
+@needs_root
+def test_root_does_not_take_another_users_folder(lab, network):
+    state = lab.folder("state")
+    (state / "version").write_text("lanternhouse state 1\n")
+    for path in (state, state / "version"):
+        os.chown(path, 4321, 4321)
+    before = stamps(state)
+    for role in (["serve", "--empty", "--replace"], ["client", "--socks=off", "--http=off"]):
+        done = run(*role, "--network", network.file, "--state", state, status=1, timeout=PATIENCE)
+        assert "user with id 4321" in done.stderr and stamps(state) == before

@@ -45,6 +45,8 @@ def test_sleeping_daemons_do_nothing_and_work_again_once_woken(lab, network):
         assert daemon.ask("sleep") == {"asleep": True}
         assert daemon.status()["trouble"] == "it is asleep"
     assert not host.status()["services"][0]["reachable"]
+    listed = json.loads(run("service", "list", "--json", "--state", host.state).stdout)
+    assert not listed["services"][0]["reachable"]
     assert host.ask("publish")["error"] == "asleep"
     assert b"asleep" in client.curl(f"http://{address}/", http=True).stdout
     eventually(lambda: lies_still(host, client))

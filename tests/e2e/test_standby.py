@@ -3,6 +3,8 @@
 import itertools
 import shutil
 import signal
+import socket
+from contextlib import suppress
 
 import pytest
 from harness import Host, SocksError, echo, eventually, read_exactly, run, wrong_by
@@ -297,3 +299,20 @@ def test_later_keys_take_an_address_back_and_a_retirement_ends_it(
     notice = host_with(lab, network, vault / "keys", b"3")
     eventually(lambda: check().get("moved_to") == moved, "the notice")
     assert service(notice)["retired"] and not service(notice)["reachable"]
+
+
+def test_a_clients_log_does_not_name_where_a_service_has_moved(lab, network, vault, address):
+    moved = run("service", "key", "other", "--state", vault).stdout.strip()
+    run("service", "retire", "default", "--state", vault, "--moved-to", moved)
+    notice = host_with(lab, network, vault / "keys", b"1")
+    port = lab.port()
+    client = lab.client(network, f"--forward=127.0.0.1:{port}={address}:80")
+    eventually(lambda: notice.status().get("healthy"))
+
+    def is_told():
+        with suppress(ConnectionError), socket.create_connection(("127.0.0.1", port)) as stream:
+            stream.recv(1)
+        return "retired:" in client.log.read_text()
+
+    eventually(is_told)
+    assert moved.removesuffix(".lantern") not in client.log.read_text()
