@@ -258,6 +258,17 @@ void cells(Input input) {
   settle(loop);
 }
 
+Script under_a_price(Script priced) {
+  priced.bytes({kPressure, 50, kSay, 0}).message<wire::TrunkRequest>(wire::BeginVisit{255});
+  const wire::Create second{0, Bytes(1300), 1};
+  priced.bytes({kFork, 0, 0, 0}).message(wire::ForkRequest{{}, second});
+  priced.bytes({kFork, 0, 0, kWorked}).message(wire::ForkRequest{{}, second, wire::Pass{1}});
+  priced.bytes({kSay, 0}).message<wire::TrunkRequest>(wire::BeginVisit{0});
+  priced.bytes({kFork | kHurry, 0, 0, 0}).message(wire::ForkRequest{{}, second});
+  priced.bytes({kFork, 0, 0, 0}).message(wire::ForkRequest{{}, second, wire::Pass{1, 0, {9}}});
+  return priced;
+}
+
 std::vector<Script> seeds() {
   const auto create = [](Script script, std::uint8_t position, wire::HopRole role) {
     return script.bytes({kCreate, position > 0})
@@ -301,14 +312,7 @@ std::vector<Script> seeds() {
       seed.bytes({kFork, 0, 0, 1}).message(wire::ForkRequest{{}, next});
     }
   }
-  Script& priced = all.emplace_back(create(start, 0, wire::KeepTrunk{}));
-  priced.bytes({kPressure, 50, kSay, 0}).message<wire::TrunkRequest>(wire::BeginVisit{255});
-  const wire::Create second{0, Bytes(1300), 1};
-  priced.bytes({kFork, 0, 0, 0}).message(wire::ForkRequest{{}, second});
-  priced.bytes({kFork, 0, 0, kWorked}).message(wire::ForkRequest{{}, second, wire::Pass{1}});
-  priced.bytes({kSay, 0}).message<wire::TrunkRequest>(wire::BeginVisit{0});
-  priced.bytes({kFork | kHurry, 0, 0, 0}).message(wire::ForkRequest{{}, second});
-  priced.bytes({kFork, 0, 0, 0}).message(wire::ForkRequest{{}, second, wire::Pass{1, 0, {9}}});
+  all.push_back(under_a_price(create(start, 0, wire::KeepTrunk{})));
   all.push_back(create(create(start, 2, wire::Await{}), 3, wire::Join{{}, some}));
   all.back().bytes({kContent, 0}).piece(some).bytes({9, kClose, 1});
   all.push_back(create(start, 3, wire::ToDirectory{some}).bytes({kGreet, 0}).piece(Bytes(200, 1)));
