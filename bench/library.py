@@ -1,10 +1,10 @@
-"""The first byte and one stream: through the daemons and SOCKS, the C interface, and asyncio.
+"""The first byte and one stream: through SOCKS, the HTTP proxy, the C interface, and asyncio.
 
     LD_LIBRARY_PATH=build PYTHONPATH=python python3 -m bench.library [--round-trip-ms 50]
 
 Each way has its own visitor and its own service, in two processes. The ways take turns, and each
 turn prints one line of JSON. The C interface is called through ctypes, as SOCKS is through Python's
-sockets.
+sockets. The HTTP proxy gets a plain GET, on a new connection each time.
 """
 
 import asyncio
@@ -17,6 +17,8 @@ import socket
 import statistics
 import time
 from collections.abc import Callable
+from contextlib import closing
+from http.client import HTTPConnection
 from multiprocessing.connection import Connection
 from pathlib import Path
 
@@ -50,7 +52,12 @@ def serve_socket(parent: Connection, _state: Path, _network: Path) -> None:
     parent.send("%s:%d" % listener.getsockname())
     while True:
         with listener.accept()[0] as stream:
-            for block in answer(stream.recv(100)):
+            request = stream.recv(1000)
+            if request.startswith(b"GET /"):
+                request = request.split()[1][1:]
+                size = sum(map(len, answer(request)))
+                stream.sendall(b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n" % size)
+            for block in answer(request):
                 stream.sendall(block)
 
 
@@ -97,6 +104,20 @@ def through_socks(lab: Lab, network: Network) -> Fetch:
         with client.connect(address, 7, identity) as stream:
             stream.sendall(b"%d" % blocks)
             return total_of(lambda: stream.recv_into(room))
+
+    return fetch
+
+
+def through_http(lab: Lab, network: Network) -> Fetch:
+    address = lab.host(network, {80: start(lab, network, serve_socket)}).address
+    client, room = lab.client(network), bytearray(BLOCK)
+
+    def fetch(identity: str, blocks: int) -> int:
+        with closing(HTTPConnection("127.0.0.1", client.http_port)) as proxy:
+            headers = {"Proxy-Authorization": identity}
+            proxy.request("GET", f"http://{address}/{blocks}", headers=headers)
+            response = proxy.getresponse()
+            return total_of(lambda: response.readinto(room))
 
     return fetch
 
@@ -151,7 +172,7 @@ def main() -> None:
     options = parser.parse_args()
     with scratch_lab() as lab:
         network = network_with_delay(lab, options.round_trip_ms / 1000)
-        makers = (through_socks, through_c, through_asyncio)
+        makers = (through_socks, through_http, through_c, through_asyncio)
         ways = {make.__name__: make(lab, network) for make in makers}
         for turn, (name, fetch) in itertools.product(range(3), ways.items()):
             cold = [seconds_for(fetch, f"{turn} {visit}") for visit in range(options.visits)]
