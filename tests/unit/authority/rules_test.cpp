@@ -613,7 +613,7 @@ TEST_F(PublicRules, ASlowGuardCanLoseItsRoleByMoving) {
   found_apart();
   wire::Description& guard = relays_.at(roster().pick(random_, Purpose::kGuard)->id);
   guard.bandwidth = 1;
-  guard.addresses = {Endpoint::parse(at(99)).value()};
+  guard.addresses = {at(99)};
   census_.enrol(guard);
   run(3s);
   ASSERT_EQ(roster().find(guard.id)->addresses, guard.addresses);
