@@ -12,4 +12,7 @@
 
 Stamps were at first plain network time, trusted to 4 s. That lags by up to 10 s after a start, so on real processes an `allow` before a `restart` lifted a `revoke` after it.
 
+**What is left.** Two hosts' clocks may differ by 12 s, and within that a revocation wins. So one from up to 12 s before an `allow` undoes it, if the allowing host had not yet heard of it. A smaller margin could lift a later revocation.
+It is a known issue: `RevocationLimits.OneFromSecondsBeforeCanUndoAnAllow`.
+
 **Test.** `ClientRecord.AnAllowLiftsOnlyARevocationThatCameBeforeIt` and `ClientModel.TheLastConfirmedWordForEachClientStands`.

@@ -9,5 +9,6 @@
 **Fix.** The record knows which revocations this host made. Later keys drop the rest, and each remaining host brings its own again. Nobody is let in by that alone.
 
 Until then a seized host can still revoke any client everywhere. It has all that an honest host has, and `revoke` on any host is promised to reach all, so no rule can tell the two apart.
+So it is a known issue: `RevocationLimits.ASeizedHostCanRevokeAnyClient`.
 
 **Test.** `ClientRecord.LaterKeysDropAThiefsRevocationsAndKeepItsOwn`.
