@@ -16,7 +16,7 @@
 
 **Cost.** One more handshake and descriptor for each first visit. In simulation (`KeysThatStand`, seed 1, medians of nine) a first byte took 1.27 s before and after.
 If the second seat is silent, the client asks a quorum once it has met the host, which is 4 more round trips. A ride's stem ends at its seat, so a ride is followed by a quorum lookup beside the rendezvous, and carries no early data.
-A ride then saved 0.08 s of a small simulation's median of 0.63 s, where it had saved over 0.15 s. Its test now counts circuits to points.
+A ride then saved 0.08 s of a small simulation's median of 0.63 s, where it had saved over 0.15 s. Its test now asks only for a shorter wait, and counts circuits to points.
 An arc with one directory left that has the descriptor now gives `no_quorum`, until the host has turned to the spares.
 
 **What failed.** At first the keys were judged when the hello was sealed, on the first seat's answer, so no first visit sent early data. They are now judged when that data is sealed.

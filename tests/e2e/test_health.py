@@ -164,13 +164,28 @@ def test_a_visitor_who_holds_the_only_worker_cannot_make_the_host_unwell(one_wor
             assert "unwell" not in service_of(host)
 
 
+def stall(stream, hold):
+    stream.sendall(HOLDS[hold])
+    if hold.startswith("that"):
+        stream.shutdown(socket.SHUT_WR)
+
+
+@pytest.mark.parametrize("hold", HOLDS)
+def test_several_stalled_transfers_cannot_make_the_host_unwell(one_worker, client, hold):
+    host, _, _ = one_worker
+    with ExitStack() as held:
+        for _ in range(2):
+            for _ in range(3):
+                with suppress(SocksError, OSError):
+                    stall(held.enter_context(client.connect(host.address)), hold)
+            stays_well(host)
+
+
 @pytest.mark.parametrize("hold", HOLDS)
 def test_a_transfer_that_pauses_is_neither_cut_nor_a_failure(one_worker, client, hold):
     host, _, _ = one_worker
     with client.connect(host.address) as stream:
-        stream.sendall(HOLDS[hold])
-        if hold.startswith("that"):
-            stream.shutdown(socket.SHUT_WR)
+        stall(stream, hold)
         stays_well(host)
         if hold.startswith("half"):
             stream.sendall(b"rest\r\n\r\n")

@@ -161,10 +161,14 @@ def test_the_first_byte_of_a_long_page_does_not_wait_for_the_rest_of_its_frame(t
 
 
 def test_hellos_ride_in_lookups_only_if_the_scenario_asks(tmp_path):
-    def circuits_to_points(top):
+    def wait_and_circuits(top):
         (tmp_path / "hellos.toml").write_text(top + TINY)
         run = simulate(tmp_path / "hellos.toml")
         assert run.returncode == 0, run.stderr
-        return json.loads(run.stdout)["causes"]["client"]["introduction"]["handshakes"]
+        report = json.loads(run.stdout)
+        to_points = report["causes"]["client"]["introduction"]["handshakes"]
+        return report["groups"]["all"]["p50_s"], to_points
 
-    assert circuits_to_points('hellos = "in-lookup"') < 0.7 * circuits_to_points("")
+    wait, circuits = wait_and_circuits("")
+    riding_wait, riding_circuits = wait_and_circuits('hellos = "in-lookup"')
+    assert riding_wait < wait and riding_circuits < 0.7 * circuits

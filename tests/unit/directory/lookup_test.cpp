@@ -33,9 +33,9 @@ TEST(Lookup, AVisitAsksFourSeatsOnce) {
   EXPECT_EQ(seen.result->found.expires, scene.calendar().end(scene.period()) + 30min);
 }
 
-TEST(Lookup, AHintNeedsOneSeatButAbsenceAQuorum) {
+void expect_hint_from_few_and_absence_from_a_quorum(Lookup::Purpose purpose, std::size_t few) {
   Scene scene;
-  const LookupRequest request{scene.identity.public_key(), Lookup::Purpose::kPoll};
+  const LookupRequest request{scene.identity.public_key(), purpose};
   std::size_t answering = 3;
   scene.fate = [&](const World::Message& message) {
     const auto seats = scene.seats();
@@ -45,11 +45,20 @@ TEST(Lookup, AHintNeedsOneSeatButAbsenceAQuorum) {
   answering = 7;
   EXPECT_EQ(scene.outcome(scene.look_up(request)), Outcome::kNotFound);
   scene.published();
-  answering = 1;
+  answering = few;
   const auto& seen = scene.look_up(request);
   EXPECT_EQ(scene.outcome(seen), Outcome::kNoQuorum);
   EXPECT_EQ(seen.hints.size(), 1U);
+  EXPECT_EQ(seen.seconded.size(), few - 1);
   EXPECT_LE(seen.took, 1020ms);
+}
+
+TEST(Lookup, AHintNeedsOneSeatButAbsenceAQuorum) {
+  expect_hint_from_few_and_absence_from_a_quorum(Lookup::Purpose::kPoll, 1);
+}
+
+TEST(Lookup, AFirstVisitNeedsTwoSeatsButAbsenceAQuorum) {
+  expect_hint_from_few_and_absence_from_a_quorum(Lookup::Purpose::kHint, 2);
 }
 
 TEST(Lookup, SkipsSeatsThatAreMarkedDown) {
