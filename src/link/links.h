@@ -231,6 +231,8 @@ class Links {
   // The cells that may be sent, under a bandwidth limit.
   static std::optional<Allowance<>> allowance_for(std::uint64_t bandwidth);
   std::optional<Allowance<>> allowance_ = allowance_for(options_.bandwidth);
+  // Counts across ticks, which have fewer than eight cells under a low limit.
+  std::size_t turn_of_eight_ = 0;
   Timer pace_{loop_};
   Timer tidy_{loop_};
   Timer watch_{loop_};

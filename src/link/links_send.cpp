@@ -78,7 +78,7 @@ void Links::flush() {
     const std::size_t most = allowance_->left(turn_began_);
     // Quiet channels on every link go first, but leave a share for bulk. Links take turns, or one
     // that is never empty would keep the others from even answering a ping.
-    const std::size_t quiet_share = most - most / 8;
+    const std::size_t quiet_share = most - (turn_of_eight_ + most) / 8;
     std::size_t sent = 0;
     for (std::size_t before = SIZE_MAX; std::exchange(before, sent) != sent;) {
       sent += write_round(quiet_share - sent, kLimitedCellsPerTurn, Link::Order::kQuietOnly);
@@ -88,6 +88,7 @@ void Links::flush() {
       sent += write_round(most - sent, std::clamp(fair, kLimitedCellsPerTurn, kBatchCells),
                           Link::Order::kBulkFirst);
     }
+    turn_of_eight_ = (turn_of_eight_ + sent) % 8;
     allowance_->spend(turn_began_, sent);
     wait = std::max(kTick, allowance_->wait(turn_began_));
   }

@@ -55,8 +55,9 @@ Quota::~Quota() {
 }
 
 void Quota::set_most(std::uint64_t most) {
-  most_ = most;
+  const bool lifted = std::exchange(most_, most) > 0 && most == 0;
   review();
+  if (lifted) save();
 }
 
 std::uint64_t Quota::used() const {
@@ -76,9 +77,9 @@ void Quota::review() {
   timer_.start(1s, [this] { review(); });
   count();
   const std::uint64_t margin = most_ / kMarginsInQuota + (spent_ ? most_ / kMonth.count() : 0);
-  const bool spent = used() >= most_ - margin;
+  const bool spent = limits() && used() >= most_ - margin;
   const bool changed = std::exchange(spent_, spent) != spent;
-  if (changed || counted_ - saved_ >= most_ / kSavesInQuota) save();
+  if (changed || (limits() && counted_ - saved_ >= most_ / kSavesInQuota)) save();
   if (changed && spent) log::warning("it has used its --quota in the last 31 days");
   on_count();
 }

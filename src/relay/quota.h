@@ -17,7 +17,9 @@ class Quota {
   Quota(Scheduler& scheduler, const Links::Traffic& traffic, std::uint64_t most, const Path& file);
   ~Quota();
 
+  // With 0 it only counts.
   void set_most(std::uint64_t most);
+  bool limits() const { return most_ > 0; }
   std::uint64_t used() const;
   // Once true, it stays so until there is room for a day at the steady rate.
   bool spent() const { return spent_; }

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/error.h"
 #include "crypto/key_file.h"
 #include "roster/classes.h"
 
@@ -81,6 +82,7 @@ Relay::Relay(Loop& loop, const Options& options)
   roster_.on_stepped_back = [this] { reincarnate(); };
   keys_.on_replaced = [this] { check_in_.set_handshake_key(keys_.current()); };
   set_quota(options.quota);
+  if (port_trouble_) throw Error(*port_trouble_);
 }
 
 void Relay::set_limits(std::uint64_t bandwidth, std::uint64_t quota) {
@@ -90,11 +92,10 @@ void Relay::set_limits(std::uint64_t bandwidth, std::uint64_t quota) {
 }
 
 void Relay::set_quota(std::uint64_t quota) {
-  if (quota == 0) {
-    quota_.reset();
-  } else if (quota_) {
+  // One that is lifted is kept, since its end would wait for the disk.
+  if (quota_) {
     quota_->set_most(quota);
-  } else {
+  } else if (quota > 0) {
     quota_.emplace(loop_, links_.traffic(), quota, state_ / "traffic");
     quota_->on_count = [this] { open_within_quota(); };
   }
@@ -111,8 +112,16 @@ RelayClass Relay::own_class() const {
 void Relay::open_within_quota() {
   const bool leaves = quota_ && quota_->spent() && own_class() == RelayClass::kVisible;
   links_.set_dormant(leaves);
+  port_trouble_.reset();
   if (std::exchange(listening_, !leaves) || leaves) return;
-  for (const Endpoint& port : ports_) links_.listen(port);
+  try {
+    for (const Endpoint& port : ports_) links_.listen(port);
+  } catch (const Error& error) {
+    // Another program may have taken a port meanwhile. The next count tries again.
+    links_.set_dormant(true);
+    listening_ = false;
+    port_trouble_ = error.what();
+  }
 }
 
 std::optional<Listing> Relay::listing_of(const NodeId& id) const {
@@ -166,6 +175,7 @@ Json Relay::status() const {
   if (!listening_)
     trouble =
         "it has used its --quota in the last 31 days, and is off the network until it has room";
+  if (port_trouble_) trouble = port_trouble_;
   if (!trouble && roster_->height() == 0) trouble = links_.version_trouble();
   if (!trouble) trouble = check_in_.trouble();
   if (!trouble) trouble = follower_.trouble();
@@ -192,7 +202,7 @@ Json Relay::status() const {
                 {"hellos_passed_on", at_seats.passed_on},
                 {"hellos_declined", at_seats.declined}}},
               {"directory", directory_.status()}};
-  if (quota_) status["quota_used_bytes"] = quota_->used();
+  if (quota_ && quota_->limits()) status["quota_used_bytes"] = quota_->used();
   // No trouble, since a supervisor may stop a relay that is unhealthy.
   if (quota_ && quota_->spent() && listening_)
     status["quota"] = "it has used its --quota, but stays on the network, since it may be a guard";

@@ -87,6 +87,7 @@ class Relay {
   RosterView::Subscription subscription_;
   std::optional<Quota> quota_;
   bool listening_ = false;
+  std::optional<std::string> port_trouble_;
 };
 
 }  // namespace lh

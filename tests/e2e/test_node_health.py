@@ -117,3 +117,15 @@ def test_the_network_is_not_usable_for_a_client_that_reaches_no_relay(lab, netwo
     eventually(lambda: not status()["usable"])
     valve.release()
     eventually(lambda: status()["usable"])
+
+
+def test_a_relay_lifts_its_quota_without_waiting_for_the_disk(lab):
+    network = lab.network(relays=12, authorities=1)
+    config = lab.folder("etc") / "relay.toml"
+    config.write_text('quota = "100TB"')
+    flags = ["--network", network.file, "--listen", f"127.0.0.1:{lab.port()}", "--config", config]
+    relay = lab.daemon("relay", *flags)
+    eventually(lambda: relay.status().get("quota_used_bytes"))
+    delay_syncs(lab, [relay.pid], 600)
+    config.write_text("")
+    assert relay.ask("reload") == {"reloaded": True}

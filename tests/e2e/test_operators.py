@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import socket
 import time
 from urllib.request import urlopen
 
@@ -76,7 +77,9 @@ def test_a_relay_that_has_used_its_quota_comes_back_when_it_reloads_a_larger_one
     assert "'contact' has changed" in reload('quota = "9000GB"\ncontact = "me"', status=1)
     assert "--quota" in relay.status()["trouble"]
 
-    reload('quota = "9000GB"\nbandwidth = "700kB/s"')
+    with socket.create_server(("127.0.0.1", node.port)):
+        reload('quota = "9000GB"\nbandwidth = "700kB/s"')
+        assert str(node.port) in relay.status()["trouble"]
     eventually(lambda: relay.status()["weight"] == 700, "its new weight")
     eventually(lambda: relay.status()["used_as"].startswith("a directory"), "it to be back")
     assert relay.status()["quota_used_bytes"] >= 10**11

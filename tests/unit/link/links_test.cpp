@@ -351,6 +351,18 @@ struct Crowd {
   std::size_t replies = 0;
 };
 
+TEST_F(LinksTest, BulkHasItsShareBesideACrowdUnderALowLimit) {
+  Echo echo(loop_, {.bandwidth = 150'000});
+  Caller bulk(client_, echo.peer);
+  for (int i = 0; i < 300; ++i) bulk.send(noise_of(1000));
+  ASSERT_TRUE(run_until(loop_, [&] { return bulk.received.size() > 100; }));
+  const Crowd crowd(client_, echo.peer, 100);
+  ASSERT_TRUE(run_until(loop_, [&] { return crowd.replies > 20; }));
+  const std::size_t before = bulk.received.size();
+  ASSERT_TRUE(run_until(loop_, [&] { return crowd.replies > 240; }));
+  EXPECT_GE(bulk.received.size() - before, 25U);
+}
+
 TEST_F(LinksTest, AQuietChannelWaitsOnceBehindACrowdAndNotOnceForEachCell) {
   Echo echo(loop_, {.bandwidth = 400'000});
   const Crowd crowd(client_, echo.peer, 100);
