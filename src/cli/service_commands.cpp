@@ -67,19 +67,20 @@ Json add_request(const Arguments& arguments) {
 
 int add(const Arguments& arguments) {
   SystemLoop loop;
-  Question question(loop, arguments["state"].path(), add_request(arguments));
-  const Json answer = question.await(loop);
+  std::optional<Question> question;
+  const Json answer = ask(loop, question, arguments["state"].path(), add_request(arguments));
   if (answer.contains("warning")) log::warning("{}", answer["warning"].get<std::string>());
   const bool stays = !answer.contains("error") && arguments.flag("ephemeral");
   if (stays) {
     for (const int signal : {SIGINT, SIGTERM}) loop.on_signal(signal, [&] { loop.stop(); });
   }
   const int status = print_answer(arguments, answer, [](const Json& added) {
-    return added["name"].get<std::string>() + " " + added["address"].get<std::string>();
+    return added["name"].get<std::string>() + " " + added["address"].get<std::string>() +
+           (added.contains("retired") ? " is retired, so visitors get only its notice" : "");
   });
   if (!stays) return status;
   bool host_stopped = false;
-  question.when_hung_up([&] {
+  question.value().when_hung_up([&] {
     host_stopped = true;
     loop.stop();
   });

@@ -87,8 +87,14 @@ Json Question::await(SystemLoop& loop) {
 
 Json ask(const Path& state, const Json& request, Duration patience) {
   SystemLoop loop;
+  std::optional<Question> asked;
+  return ask(loop, asked, state, request, patience);
+}
+
+Json ask(SystemLoop& loop, std::optional<Question>& asked, const Path& state, const Json& request,
+         Duration patience) {
   for (const Time deadline = loop.now() + patience;; std::this_thread::sleep_for(kRetryGap)) {
-    Json answer = Question(loop, state, request, patience).await(loop);
+    Json answer = asked.emplace(loop, state, request, patience).await(loop);
     if (answer.value("error", "") != kBeingReplaced || loop.now() >= deadline) return answer;
   }
 }

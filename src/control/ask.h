@@ -41,7 +41,11 @@ class Question {
   Timer deadline_;
 };
 
-// Asks, waits for the answer, and hangs up. A host that is being replaced is asked again.
+// Asks, and waits for the answer. A host that is being replaced is asked again. `asked` keeps the
+// connection that answered.
+Json ask(SystemLoop& loop, std::optional<Question>& asked, const Path& state, const Json& request,
+         Duration patience = 60s);
+// And hangs up.
 Json ask(const Path& state, const Json& request, Duration patience = 60s);
 
 // Prints an answer as --json asks, and returns the exit status. Without --json, `describe` gives

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/error.h"
+#include "base/log.h"
 #include "control/answer.h"
 #include "crypto/client_key_text.h"
 #include "crypto/key_file.h"
@@ -186,7 +187,10 @@ void HostControl::finish_adding(const ServiceConfig& config, const Json& request
 
 bool HostControl::reached(const std::string& name) {
   const auto added = added_.find(name);
-  if (added == added_.end()) return false;
+  const bool retired = host_.require(name).identity().terms().retirement.has_value();
+  if (retired) log::info("service '{}' has published its retirement", name);
+  if (added == added_.end()) return retired;
+  if (retired) added->second.answer["retired"] = true;
   added->second.limit.stop();
   added->second.reply.send(added->second.answer);
   return true;

@@ -17,7 +17,7 @@ class HostControl {
   // A relative path in a request starts from `state`.
   HostControl(Loop& loop, Host& host, ControlServer& server, Path state);
 
-  // Answers the `add` that waits for this service. False if it was not added by a request.
+  // Answers the `add` that waits for this service. False if its address is yet to be printed.
   bool reached(const std::string& name);
   bool is_ephemeral(const std::string& name) const;
   // The services that were added to last, for the process that replaces this one to `inherit`.

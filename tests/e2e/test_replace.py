@@ -6,6 +6,7 @@ import shutil
 import signal
 import socket
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
@@ -315,3 +316,27 @@ def test_root_does_not_take_another_users_folder(lab, network):
     for role in (["serve", "--empty", "--replace"], ["client", "--socks=off", "--http=off"]):
         done = run(*role, "--network", network.file, "--state", state, status=1, timeout=PATIENCE)
         assert "user with id 4321" in done.stderr and stamps(state) == before
+
+
+def test_add_waits_for_a_replacement_to_end(site, old, stuck):
+    port = f"--port=80={site.origins['old'].backend.target}"
+    with ThreadPoolExecutor() as pool:
+        adding = pool.submit(run, "service", "add", "late", port, "--state", old.state)
+        time.sleep(1)
+        stuck[1].release()
+        assert adding.result().stdout.startswith("late ")
+
+
+def test_restart_returns_only_when_the_new_process_answers(lab):
+    state = lab.folder("state")
+    answers = [{"restarted": True, "pid": 2}, {"pid": 1}, {"pid": 2}]
+    with socket.socket(socket.AF_UNIX) as control, ThreadPoolExecutor() as pool:
+        control.bind(str(state / "control.sock"))
+        control.listen()
+        control.settimeout(PATIENCE)
+        restarting = pool.submit(run, "restart", "--state", state)
+        for answer in answers:
+            with control.accept()[0] as asker:
+                assert asker.recv(1000) and not restarting.done()
+                asker.sendall(json.dumps(answer).encode() + b"\n")
+        restarting.result()

@@ -316,3 +316,5 @@ def test_a_clients_log_does_not_name_where_a_service_has_moved(lab, network, vau
 
     eventually(is_told)
     assert moved.removesuffix(".lantern") not in client.log.read_text()
+    eventually(lambda: "published its retirement" in notice.log.read_text() or notice.lines())
+    assert not notice.lines()
