@@ -151,23 +151,27 @@ def stays_well(host):
     assert "unwell" not in service_of(host)
 
 
+def stall(stream, hold):
+    stream.sendall((IDLE | HOLDS)[hold])
+    if hold.startswith("that"):
+        stream.shutdown(socket.SHUT_WR)
+
+
+def stall_three(held, client, host, hold):
+    for _ in range(3):
+        with suppress(SocksError, OSError):
+            stall(held.enter_context(client.connect(host.address)), hold)
+
+
 @pytest.mark.parametrize("hold", IDLE)
 def test_a_visitor_who_holds_the_only_worker_cannot_make_the_host_unwell(one_worker, client, hold):
     host, _, probes = one_worker
     with ExitStack() as held:
         for _ in range(2):
-            for _ in range(3):
-                with suppress(SocksError, OSError):
-                    held.enter_context(client.connect(host.address)).sendall(IDLE[hold])
+            stall_three(held, client, host, hold)
             before = probes()
             eventually(lambda: "unwell" in service_of(host) or probes() > before + 1)
             assert "unwell" not in service_of(host)
-
-
-def stall(stream, hold):
-    stream.sendall(HOLDS[hold])
-    if hold.startswith("that"):
-        stream.shutdown(socket.SHUT_WR)
 
 
 @pytest.mark.parametrize("hold", HOLDS)
@@ -175,9 +179,7 @@ def test_several_stalled_transfers_cannot_make_the_host_unwell(one_worker, clien
     host, _, _ = one_worker
     with ExitStack() as held:
         for _ in range(2):
-            for _ in range(3):
-                with suppress(SocksError, OSError):
-                    stall(held.enter_context(client.connect(host.address)), hold)
+            stall_three(held, client, host, hold)
             stays_well(host)
 
 
