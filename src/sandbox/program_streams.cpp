@@ -230,7 +230,8 @@ class ProgramStreams::ProgramPipe final : public Pipe {
     }
     std::ranges::copy(alert_, into.begin());
     const ByteSpan bytes = into.first(alert_.size() + got.size);
-    said_hello_ |= begins_record(bytes, kHandshake);
+    // Plain bytes may come just before it, as they do in MySQL's protocol.
+    said_hello_ = said_hello_ || text_of(bytes).find("\x16\x03") != std::string_view::npos;
     alert_ = copy_of(bytes.last(is_tls_ ? final_alert(bytes) : 0));
     if (bytes.size() > alert_.size()) note_request(bytes);
     taken_ += got.size;

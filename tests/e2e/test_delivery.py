@@ -624,7 +624,7 @@ print()
 """
     process = command(lab, client, "run", "--", sys.executable, "-uc", script, bufsize=0)
     with listener.accept()[0] as stream:
-        stream.sendall(read_exactly(stream, 3))
+        stream.sendall(read_exactly(stream, len(first))[-3:])
         process.stdin.write(b"\n")
         process.stdout.readline()
         then(stream, host)
@@ -651,6 +651,11 @@ def test_run_is_in_doubt_if_a_last_tls_record_of_two_bytes_is_left_unread(lab, n
 @pytest.mark.parametrize("alert", ALERTS, ids=["1.3", "1.2"])
 def test_without_tls_no_last_bytes_pass_for_an_alert(lab, network, client, alert):
     assert status_after_an_answer(lab, network, client, alert, hang_up_unread, first=b"GET") == 1
+
+
+def test_tls_may_follow_plain_bytes_at_once(lab, network, client):
+    first = b"plain" + HELLO
+    assert status_after_an_answer(lab, network, client, ALERTS[1], hang_up_unread, first=first) == 0
 
 
 def status_after_a_late_close(lab, network, client, read):
