@@ -6,10 +6,12 @@
 
 **Cause.** A host confirms only when it finds its backend's socket empty, and it kept that socket full.
 
-**Fix.** While a question is open, later bytes wait in the stream's window. One write goes on after 8 s, and after each doubled wait, for a backend that only peeks until it has enough.
+**Fix.** While a question is open, later bytes wait in the stream's window. If the backend stands still, they flow again for 16 times as long as they waited for it.
+
+**What failed.** At first only one write went on, after 8 s and after each doubled wait. A model tester's backend that read only whole records then all but stopped.
 
 **Considered.** Confirming what was written less what is unread. `run --publish` takes all but the last byte from its socket before its program has read any, so that would be a false receipt.
 
-**Cost.** Each flush in mid-stream lets the backend's socket run dry, for up to 250 ms.
+**Cost.** Each flush in mid-stream lets the backend's socket run dry, for up to 250 ms. Behind a steady writer, a flush can still take minutes if the backend reads seldom or is behind `run --publish`, and does not return if no progress shows within 32 s.
 
-**Test.** `Streams.AQuestionIsAnsweredThoughItsAskerGoesOnWritingFasterThanTheBackendReads`.
+**Test.** `Streams.AQuestionIsAnsweredThoughItsAskerGoesOnWritingFasterThanTheBackendReads`, and `OpenQuestion.*`.

@@ -97,6 +97,7 @@ class BackendUse::Connection final : public Pipe {
     return pipe_ ? pipe_->delivery() : delivery_of(last_reading_);
   }
   ReadState reading() override { return pipe_ ? pipe_->reading() : last_reading_; }
+  Unread left_unread() override { return pipe_ ? pipe_->left_unread() : Unread(); }
 
   enum class Finding : std::uint8_t { kNothing, kIdleHolder, kQuietHolder, kOccupied };
 

@@ -33,6 +33,7 @@ class StreamGate::Guarded final : public Pipe {
   bool passes_on() const override { return pipe_->passes_on(); }
   Confirmed confirmed() const override { return pipe_->confirmed(); }
   ReadState reading() override { return pipe_->reading(); }
+  Unread left_unread() override { return pipe_->left_unread(); }
   void ask(std::uint64_t offset) override { pipe_->ask(offset); }
   std::uint64_t question() const override { return pipe_->question(); }
   bool wants_receipt() const override { return pipe_->wants_receipt(); }

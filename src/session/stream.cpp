@@ -6,7 +6,11 @@ namespace {
 // An answer is passed on ahead of its reset unless it stands still for this long. Credit and the
 // kernel both show a reader's progress only in steps of 128 KiB or more.
 constexpr Duration kAnswerPatience = 10s;
-constexpr Duration kFirstPause = 8s;
+// How long a reader may stand still while bytes wait for its receipt, if its reads are seen or not.
+constexpr Duration kFirstPause = 500ms;
+constexpr Duration kFirstBlindPause = 8s;
+constexpr Duration kLongestPause = 32s;
+constexpr int kFlowPerPause = 16;
 
 }  // namespace
 
@@ -123,16 +127,21 @@ void Stream::reset() {
 }
 
 // Reading shows only when the pipe is empty, which behind a steady writer it never is. So later
-// bytes wait. A reader may want to see more before it reads any, so some go on, ever more seldom.
+// bytes wait while the reader catches up. One that stands still may want more before it reads any,
+// so they then flow for a long time, before a more patient try.
 bool Stream::pauses_for_receipt(Time now) {
   if (splice_.awaits_receipt(kFar) && !inbox_.empty()) splice_.look(kFar);
-  if (!splice_.awaits_receipt(kFar) || inbox_.empty()) {
+  if (!splice_.awaits_receipt(kFar)) {
     pause_.reset();
     return false;
   }
-  if (!pause_) pause_ = {now, kFirstPause};
+  if (inbox_.empty() || (pause_ && now < pause_->since)) return false;
+  const Unread unread = pipe_->left_unread();
+  if (!pause_) pause_ = Pause{now, unread.seen ? kFirstPause : kFirstBlindPause, SIZE_MAX};
+  if (unread.bytes < std::exchange(pause_->unread, unread.bytes)) pause_->since = now;
   if (now < pause_->since + pause_->length) return true;
-  pause_ = {now, 2 * pause_->length};
+  pause_ = Pause{now + (kFlowPerPause * pause_->length),
+                 std::min(2 * pause_->length, kLongestPause), SIZE_MAX};
   return false;
 }
 

@@ -105,8 +105,10 @@ class Stream final : private StreamSide {
   Confirmed told_;
   // While later bytes wait for the answer to a question.
   struct Pause {
+    // The reader's last progress, or the start of the next pause.
     Time since;
     Duration length;
+    std::size_t unread;
   };
   std::optional<Pause> pause_;
   bool evicted_ = false;

@@ -33,6 +33,7 @@ class App {
   bool remote = false;
   // It has been given more than it has read.
   std::function<bool()> lags = [] { return false; };
+  std::function<Unread()> unread = [] { return Unread(); };
 
   void write(std::size_t size) {
     if (closed_ || crashed_) return;
@@ -90,6 +91,7 @@ class App {
       if (app.lags()) return ReadState::kPending;
       return app.remote ? ReadState::kUnseen : ReadState::kRead;
     }
+    Unread left_unread() override { return app.unread(); }
     void finish() override {
       app.take_end();
       if (!app.closed_ || app.taken != app.written) app.faults_.emplace_back("finished early");

@@ -5,6 +5,43 @@
 namespace lh::sim {
 namespace {
 
+// The visitor asks about its first bytes, and then writes 20 kB/s.
+struct OpenQuestion : testing::Test {
+  void ask(std::size_t size) {
+    talk.backend.lags = [this] { return read < talk.backend.received; };
+    talk.backend.unread = [this] { return Unread{talk.backend.received - read, true}; };
+    talk.visitor.write(size);
+    talk.visitor.ask();
+    world.clock.advance(1s);
+  }
+  void step() {
+    talk.visitor.write(2000);
+    world.clock.advance(100ms);
+  }
+
+  std::size_t read = 0;
+  World world;
+  Talk& talk = world.open(true);
+};
+
+TEST_F(OpenQuestion, HardlyDelaysABackendThatReadsOnlyWholeRecords) {
+  ask(1);
+  for (int steps = 0; steps < 500; ++steps) {
+    step();
+    read = talk.backend.received / 4096 * 4096;
+    ASSERT_LT(talk.visitor.written - read, 70'000U);
+  }
+}
+
+TEST_F(OpenQuestion, HoldsBackLaterBytesForAsLongAsTheBackendCatchesUp) {
+  ask(200'000);
+  for (int steps = 0; steps < 220; ++steps) {
+    step();
+    read = std::min(read + 1000, talk.backend.received);
+  }
+  EXPECT_GE(talk.visitor.confirmed.read, 200'000U);
+}
+
 // A known issue: the promise is expected to fail.
 TEST(SlowReader, CanLoseTheTailOfALongAnswerThatAResetFollows) {
   World world;
