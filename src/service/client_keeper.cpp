@@ -37,8 +37,10 @@ void ClientKeeper::configure(StoredService& found, bool on_trial) {
   record_->set_mode(found.config.clients);
   const bool has_list = record_->mode() == ClientRecord::Mode::kListed;
   setting_ = has_list ? *found.config.clients : ClientKeys();
+  const bool lacks_file = has_list && !state_.empty() && !found.guests;
   if (!state_.empty() || !restored_) guests_.adopt(std::move(found.guests).value_or(GuestList()));
-  if (has_list && !std::exchange(restored_, true)) {
+  const bool restores = has_list && !std::exchange(restored_, true);
+  if (restores) {
     if (!state_.empty()) {
       record_file_ = std::make_unique<File>(scheduler_, decisions_file(state_, service_));
       record_file_->held = digest_of(stored_form(found.decisions));
@@ -48,7 +50,9 @@ void ClientKeeper::configure(StoredService& found, bool on_trial) {
     }
     record_->restore(std::move(found.decisions), found.revoked);
   }
+  if (lacks_file) record_->forget_names();
   record_->set_generation(found.identity->terms().generation);
+  if (restores && !state_.empty()) record_->drop_doubted_except(found.revoked);
   review();
 }
 

@@ -33,6 +33,14 @@ Digest checksum_of(const ClientDecisions& decisions) {
   return hash("client decisions 2", {wire::encode(decisions)});
 }
 
+// The stamp of a revocation that a thief may have made.
+constexpr std::uint32_t kDoubted = 1;
+
+Revocations::List less_doubted(Revocations::List words) {
+  std::erase_if(words, [](const auto& word) { return word.stamp == kDoubted; });
+  return words;
+}
+
 std::uint32_t seconds_of(WallTime time) {
   return static_cast<std::uint32_t>(time.time_since_epoch() / 1s);
 }
@@ -74,8 +82,7 @@ void ClientRecord::set_mode(const Readers& clients) {
 
 void ClientRecord::restore(ClientDecisions stored, const Revocations::List& copied) {
   kept_ = std::move(stored);
-  // Nothing tells who gave the words that were here before there was a record.
-  own_.merge(kept_.generation ? std::exchange(kept_.own, {}) : copied);
+  own_.merge(std::exchange(kept_.own, {}));
   revocations_.merge(std::exchange(kept_.revocations, {}));
   merge(copied);
   strike();
@@ -85,8 +92,26 @@ void ClientRecord::restore(ClientDecisions stored, const Revocations::List& copi
 void ClientRecord::set_generation(const KeyGeneration& generation) {
   const auto before = std::exchange(kept_.generation, generation);
   if (before == generation) return;
-  if (before) revocations_ = own_;
   ++version_;
+  if (!before) return;
+  Revocations::List heard = std::exchange(revocations_, own_).all();
+  std::erase_if(heard, [](const auto& word) { return word.stamp % 2 == 0; });
+  const Revocations::List own = own_.all();
+  for (auto& word : heard) {
+    const auto said = std::ranges::find(own, word.client, &wire::Revocation::client);
+    word.stamp = said != own.end() ? said->stamp | 1U : kDoubted;
+  }
+  revocations_.merge(heard);
+}
+
+void ClientRecord::drop_doubted_except(const Revocations::List& copied) {
+  Revocations::List words = std::exchange(revocations_, {}).all();
+  version_ += std::erase_if(words, [&](const wire::Revocation& word) {
+    if (word.stamp != kDoubted) return false;
+    const auto copy = std::ranges::find(copied, word.client, &wire::Revocation::client);
+    return copy == copied.end() || copy->stamp % 2 == 0;
+  });
+  revocations_.merge(words);
 }
 
 void ClientRecord::follow(const ClientKeys& setting, const ClientKeys& named, WallTime now) {
@@ -149,7 +174,7 @@ void ClientRecord::say(const DhPublic& key, bool revoked, std::uint32_t least) {
 // It lifts a revocation by the least step, so that any host's next one outranks that.
 void ClientRecord::grant(const DhPublic& key, WallTime now) {
   if (revocations_.has(key)) say(key, false, 0);
-  // Another host may have lifted it, and later keys drop that one's words.
+  // Another host may have lifted it, and later keys drop that one's lifts.
   if (!revocations_.has(key)) own_.merge(revocations_.about(key));
   std::erase(kept_.struck, key);
   std::erase_if(kept_.unfinished, [&](const Unfinished& one) { return one.key == key; });
@@ -167,7 +192,7 @@ void ClientRecord::strike() {
 }
 
 void ClientRecord::merge(const Revocations::List& words, Source source) {
-  if (!revocations_.merge(words)) return;
+  if (!revocations_.merge(source == Source::kEarlierRun ? less_doubted(words) : words)) return;
   for (const Grant& one : kept_.grants) {
     const std::uint32_t surely_before = one.at - std::min(one.at, kClockDoubt);
     std::uint32_t lifts = surely_before;

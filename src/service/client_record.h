@@ -68,14 +68,18 @@ class ClientRecord {
   void set_mode(const Readers& clients);
   // `copied` is from NAME.revoked, which a backup or another host may have supplied.
   void restore(ClientDecisions stored, const Revocations::List& copied);
-  // A thief may have had the earlier keys, so later ones drop the words of all other hosts. Whoever
-  // those have struck stays out.
+  // A thief may have had the earlier keys, so under later ones other hosts' revocations get the
+  // least stamp that keeps them in force, which any `allow` outranks.
   void set_generation(const KeyGeneration& generation);
+  // At a start NAME.revoked has the last word on those, so a copy from before the theft ends them.
+  void drop_doubted_except(const Revocations::List& copied);
   // A key that has left the lists is revoked, and one that is new in the setting is allowed. A new
   // name is no such word, since its file may be an old copy.
   void follow(const ClientKeys& setting, const ClientKeys& named, WallTime now);
   // The same, but only for a list that has never been applied.
   void follow_unknown(const ClientKeys& setting, const ClientKeys& named, WallTime now);
+  // The list of names is lost, which is no word on those in it.
+  void forget_names() { kept_.named.reset(); }
   void allow(const std::string& name, const DhPublic& key, WallTime now);
   // It is unfinished until `finish`.
   void revoke(const std::string& name, const DhPublic& key, WallTime now);

@@ -3,11 +3,13 @@
 import json
 import os
 import shutil
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import Host, echo, eventually, read_exactly, run
+from harness.known import known_issue, promised
 from harness.replicas import Origin, Replicas, service_of, serving, visit
 from harness.valves import Valve
 from test_guide_developer import Control, empty_host
@@ -173,3 +175,37 @@ def test_a_restart_hands_over_the_clients_that_a_service_with_a_given_key_has_no
     successor = lab.own(Host(lab.folder("next"), words, state=host.state))
     in_place(successor)
     assert "clients" not in service_of(successor)
+
+
+@pytest.fixture
+def stopped(site, client):
+    """A private service's only host, which has allowed that client."""
+    host = site.start("a", "--private")
+    assert host.address
+    change(host, "allow", "alice", key_of(site, client.state))
+    host.stop()
+    return host
+
+
+def start_again(host):
+    host.start()
+    eventually(lambda: service_of(host)["reachable"])
+
+
+def test_a_lost_list_of_clients_revokes_nobody(stopped):
+    file = stopped.state / "keys/default.clients"
+    backup = file.rename(stopped.state.parent / "backup")
+    start_again(stopped)
+    stopped.stop()
+    backup.rename(file)
+    start_again(stopped)
+    assert service_of(stopped).get("clients") == ["alice"]
+
+
+@known_issue
+def test_a_lone_host_revokes_after_its_folder_was_given_another_mode(stopped):
+    subprocess.run(["chmod", "-R", "go=", stopped.state], check=True)
+    start_again(stopped)
+    status = change(stopped, "revoke", "alice", status=None).returncode
+    with promised():
+        assert status == 0

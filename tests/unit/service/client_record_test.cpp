@@ -42,6 +42,24 @@ TEST(ClientRecord, LaterKeysDropAThiefsRevocationsAndKeepItsOwn) {
   EXPECT_EQ(own.admitted(), ClientKeys{kAlice});
 }
 
+TEST(ClientRecord, LaterKeysKeepASiblingsRevocationUntilAnOlderFileIsRestored) {
+  ClientRecord own = naming({kBob});
+  own.merge({Revocations().next_word(kAlice, true, 1000)});
+  own.set_generation({.number = 1});
+  const Revocations::List words = own.revocations().all();
+  ClientRecord from_backup = naming({kAlice, kBob});
+  from_backup.merge(words);
+  EXPECT_EQ(from_backup.admitted(), ClientKeys{kBob});
+
+  for (const bool is_restored : {false, true}) {
+    ClientRecord next;
+    next.restore(own.decisions(), {});
+    next.drop_doubted_except(is_restored ? Revocations::List() : words);
+    next.merge(words, ClientRecord::Source::kEarlierRun);
+    EXPECT_NE(next.revocations().has(kAlice), is_restored);
+  }
+}
+
 TEST(ClientRecord, NoOtherHostLetsARevokedClientOfTheSettingBackIn) {
   ClientRecord own = naming({});
   own.follow({kAlice}, {}, kNow);

@@ -1,0 +1,13 @@
+# A lone host's `revoke` waits for its own earlier run
+
+**Found by** a model tester.
+
+**How it showed.** After a stop, `chown -R` and a start, every `revoke` exited 1 with `unconfirmed`.
+
+**Cause.** A host's number follows its folder's times, so that a copy on another machine is another host. The descriptor still lists the earlier number.
+
+**Fix.** None yet.
+
+**Rejected.** The record could hold the host's earlier numbers. A copied folder would then not wait for its original, and `revoke` would succeed falsely.
+
+**Test.** `test_a_lone_host_revokes_after_its_folder_was_given_another_mode`, which is expected to fail.
