@@ -138,3 +138,4 @@ and what went wrong. Today's figures are under `docs/`.
 | [ci-time](ci-time.md) | Where CI spent its time |
 | [rare-failures](rare-failures.md) | Finding the tests that fail once in fifty runs |
 | [cost-of-fixes](cost-of-fixes.md) | What the fixes of 0.3.0 cost a visit |
+| [cost-of-0.4.1](cost-of-0.4.1.md) | What those of 0.4.1 cost, through each interface |
