@@ -93,8 +93,13 @@ void SiblingCheck::widen() {
   }
 }
 
+void SiblingCheck::note_point_reached() {
+  reached_point_ = true;
+  on_stalled = nullptr;
+}
+
 void SiblingCheck::missed(Try& at, Miss miss) {
-  if (at.knocker->has_reached_point()) on_stalled = nullptr;
+  if (at.knocker->has_reached_point()) note_point_reached();
   at.knocker.reset();
   at.last = miss;
   if (kind_ == Kind::kOnce) return on_done(outcome_);
@@ -110,7 +115,7 @@ void SiblingCheck::review(bool by_word) {
                          .strained = origin_.strained(colour_),
                          .patience = patience()};
   for (const Try& at : tries_) {
-    if (at.knocker && at.knocker->has_reached_point()) on_stalled = nullptr;
+    if (at.knocker && at.knocker->has_reached_point()) note_point_reached();
     evidence.gone += at.last == Miss::kGone ? 1 : 0;
     evidence.busy += at.last == Miss::kBusy ? 1 : 0;
     evidence.queued += at.last == Miss::kBusy || (at.knocker && at.knocker->is_queued()) ? 1 : 0;
@@ -119,6 +124,9 @@ void SiblingCheck::review(bool by_word) {
     evidence.points = evidence.queued;
     evidence.gone = 0;
   }
+  // A strain also ends when the links that showed it are given up.
+  was_strained_ |= evidence.strained;
+  evidence.strained |= was_strained_ && !reached_point_;
   const auto [busy, due] = verdict(evidence);
   const Time now = origin_.loop().now();
   if (on_stalled && now >= began_ + 2 * evidence.patience) std::exchange(on_stalled, nullptr)();

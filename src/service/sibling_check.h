@@ -79,6 +79,7 @@ class SiblingCheck {
   Duration patience() const;
   void knock(Try& at);
   void widen();
+  void note_point_reached();
   void missed(Try& at, Knocker::Miss miss);
   void review(bool by_word);
 
@@ -91,6 +92,8 @@ class SiblingCheck {
   const Time began_;
   Outcome outcome_;
   std::list<Try> tries_;
+  bool reached_point_ = false;
+  bool was_strained_ = false;
   Timer widen_;
   Timer end_;
 };

@@ -93,6 +93,23 @@ class Schedule {
     return most;
   }
 
+  // Whether a host that is cut off takes its standby for silent.
+  bool blames_standby_during_cut(Duration check_after) {
+    start(*hosts_[0], Precedence::kNewcomer);
+    run_for(10s);
+    start(*hosts_[1], Precedence::kStandby);
+    run_for(20s);
+    hosts_[0]->node.machine.cut();
+    run_for(check_after);
+    hosts_[0]->process->defer([&first = inside<Host>(*hosts_[0])] {
+      for (const std::string& name : first.names()) first.require(name).was_absent(false);
+    });
+    run_for(25s);
+    const Acting acting(hosts_[0]->node);
+    return inside<Host>(*hosts_[0]).status()["services"].dump().find(R"("silent")") !=
+           std::string::npos;
+  }
+
   // The first host gets new points, and cannot publish them. What is wrong, if anything.
   std::string stop_publishing() {
     start(*hosts_[0], Precedence::kNewcomer);
@@ -301,6 +318,13 @@ TEST(SeveralHosts, ACloneThatStartsWhileTheOriginalIsCutOffDoesNotGoOnServingBes
   for (const Duration cut : {6s, 9s, 15s}) {
     Schedule schedule(setting("LH_FIRST_SEED", 1));
     EXPECT_EQ(schedule.clone_during_cut(cut), 1U) << cut / 1s << " s\n" << schedule.story;
+  }
+}
+
+TEST(SeveralHosts, AHostThatIsCutOffDoesNotFindItsStandbySilent) {
+  for (Duration after = 0s; after < 9s; after += 1s) {
+    Schedule schedule(setting("LH_FIRST_SEED", 1));
+    EXPECT_FALSE(schedule.blames_standby_during_cut(after)) << after / 1s << " s";
   }
 }
 
