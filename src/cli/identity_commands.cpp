@@ -86,7 +86,7 @@ struct Vault {
 
   // A backup of the key alone, as on paper, begins again at generation 0.
   void tell_generation() const {
-    print_line(fmt::format("this is generation {}; keep {} with the key",
+    print_line(fmt::format("this is generation {}; keep {} with the key, and back it up again",
                            ledger.terms.generation.number, ledger_file.string()));
     if (!had_ledger) {
       print_line(
@@ -96,6 +96,11 @@ struct Vault {
       print_line(
           fmt::format("earlier keys work until about {} whenever no host publishes with later ones",
                       format_utc(before.last_end())));
+    }
+    if (superseding) {
+      print_line(
+          "if that file came from a backup, keys that were signed since may outlast any date given "
+          "here; keep a host running until those end too");
     }
   }
 

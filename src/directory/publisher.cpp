@@ -173,7 +173,7 @@ void Publisher::send(Period period, Volume& volume, Bytes descriptor) {
 }
 
 void Publisher::meet(Period period, Volume& volume, const wire::Descriptor& rival) {
-  if (options_.superseded_by(rival.certificate)) return;
+  if (options_.superseded_by(rival)) return;
   if (rival.revision > kHighestRevision) return;
   const bool suffices = options_.merge(rival) && !volume.must_seal;
   const bool is_lower = rival.revision < volume.revision;

@@ -22,7 +22,7 @@ class Publisher {
     std::function<bool()> may_revise = [] { return true; };
     // Whether a directory's descriptor with this certificate shows that the host's signing keys
     // have been superseded. If so it is not outbid. The handler must not call the publisher.
-    std::function<bool(const Certificate&)> superseded_by = [](const auto&) { return false; };
+    std::function<bool(const wire::Descriptor&)> superseded_by = [](const auto&) { return false; };
     // A directory holds this valid descriptor, and will not take ours. True if it says all that
     // ours would, and then it is kept published in place of ours. Otherwise it is outbid. The
     // handler may call `amend`, and nothing else.

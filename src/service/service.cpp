@@ -21,6 +21,9 @@ constexpr auto kKeysMargin = 30s;
 constexpr std::string_view kSuperseded =
     "its signing keys have been superseded, so it serves nobody; give it the newest, or if these "
     "are, run 'lanternhouse service sign --supersede' again";
+constexpr std::string_view kRetirementSuperseded =
+    "its retirement is outranked by what another host publishes; unless that is a later notice of "
+    "yours, run 'lanternhouse service retire' again";
 
 // Whether anyone who could read the descriptor no longer may.
 bool shuts_out(const Readers& before, const Readers& now) {
@@ -105,8 +108,9 @@ Publisher::Options Service::publishing() {
           .courier = [this] { return couriers_.for_publication(); },
           .may_revise = [this] { return retirement() || membership_.may_publish(); },
           .superseded_by =
-              [this](const Certificate& rival) {
-                return siblings_.note_signer(rival.signer, rival.period);
+              [this](const wire::Descriptor& rival) {
+                return !retires_for_it(rival) &&
+                       siblings_.note_signer(rival.certificate.signer, rival.certificate.period);
               },
           .merge = [this](const wire::Descriptor& shown) { return merge(shown); },
           .online = [this] { return !origin_.trouble(colour_of(key())); }};
@@ -150,9 +154,16 @@ void Service::note_publisher(const DescriptorContents* shown) {
     close_seat_points();
 }
 
+// Each ledger draws its own keys for a retirement, and either host may be the one that is left.
+bool Service::retires_for_it(const wire::Descriptor& shown) const {
+  const auto contents = retirement() ? siblings_.read(shown) : std::nullopt;
+  return contents && contents->retirement &&
+         contents->retirement->moved_to == retirement()->moved_to;
+}
+
 bool Service::merge(const wire::Descriptor& shown) {
+  if (retirement()) return retires_for_it(shown);
   const auto contents = siblings_.read(shown);
-  if (retirement()) return contents && contents->retirement == retirement();
   note_publisher(contents ? &*contents : nullptr);
   // It is only being outbid.
   stuck_.stop();
@@ -281,7 +292,7 @@ void Service::follow_points() {
   } else if (const auto since = std::exchange(cut_off_, std::nullopt)) {
     note_return(now - *since);
   }
-  if (network_.online()) siblings_.start();
+  if (network_.online() && !shut_) siblings_.start();
   siblings_.set_cut_off(cut_off_.has_value());
 }
 
@@ -377,7 +388,8 @@ void Service::check_reachable() {
 std::optional<std::string> Service::trouble() const {
   if (stopping_) return "it is stopping";
   if (origin_.is_asleep()) return origin_.trouble();
-  if (siblings_.superseded()) return std::string(kSuperseded);
+  if (siblings_.superseded())
+    return std::string(retirement() ? kRetirementSuperseded : kSuperseded);
   if (retirement()) {
     const Publisher::Status published = publisher_.status();
     if (published.findable) return std::nullopt;

@@ -125,6 +125,7 @@ class Service {
   void shut();
   Publisher::Options publishing();
   void note_publisher(const DescriptorContents* shown);
+  bool retires_for_it(const wire::Descriptor& shown) const;
   bool merge(const wire::Descriptor& shown);
   Reception::Duty duty();
   void stay_alert();

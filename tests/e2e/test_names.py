@@ -6,7 +6,7 @@ import subprocess
 from types import SimpleNamespace
 
 import pytest
-from harness import PATIENCE, eventually, read_all, run
+from harness import PATIENCE, eventually, known_issue, promised, read_all, run
 from harness.enclosed import as_user, needs_root
 
 LIST = "/.well-known/lanternhouse-names"
@@ -86,6 +86,20 @@ def test_a_forged_older_or_oversized_list_is_refused(lab, network, sites):
         answer = name(client, "refresh")
         assert answer["error"] == "bad_list" and cause in answer["message"]
         assert client.get("tips.paper.lantern") == b"new"
+
+
+@known_issue
+def test_a_client_that_starts_does_not_go_to_an_address_withdrawn_meanwhile(lab, network, sites):
+    client = lab.client(network)
+    sites.served[LIST] = signed(lab, sites, tips=sites.old)
+    assert "error" not in name(client, "follow", "paper", sites.paper)
+    client.stop()
+    sites.served[LIST] = signed(lab, sites, tips=sites.new)[:-1]
+    client.start()
+    client.wait_until_ready()
+    page = client.get("tips.paper.lantern")
+    with promised():
+        assert page != b"old"
 
 
 def test_a_changed_name_takes_no_client_key_with_it(lab, network):

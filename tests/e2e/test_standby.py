@@ -274,7 +274,8 @@ def test_later_keys_take_an_address_back_and_a_retirement_ends_it(
     seized = host_with(lab, network, stolen, b"1", "--take-over")
     assert seized.address == address
     sign(vault, network, later / "unmounted", "2d", "--supersede", status=1)
-    assert "generation 1" in sign(vault, network, later, "2d", "--supersede").stdout
+    said = sign(vault, network, later, "2d", "--supersede").stdout
+    assert "generation 1" in said and "back it up again" in said and "may outlast" in said
 
     def check():
         return client.ask("check", address, "--keys", later / "default.signing")

@@ -1,133 +1,9 @@
-#include "service/membership.h"
-
 #include <gtest/gtest-spi.h>
-#include <gtest/gtest.h>
 
-#include <list>
-#include <set>
+#include "membership_fixture.h"
 
-#include "directory/instances.h"
-#include "records.h"
-
-namespace lh {
+namespace lh::members {
 namespace {
-
-using Role = Membership::Role;
-using wire::Fitness;
-
-constexpr WallTime kNow{1'800'000'000s};
-
-ServiceConfig as(Precedence precedence, bool shared = false) {
-  return {.clients = std::vector<DhPublic>(), .precedence = precedence, .shared = shared};
-}
-const ServiceConfig kPlain = as(Precedence::kNewcomer);
-const ServiceConfig kStandby = as(Precedence::kStandby);
-const ServiceConfig kTakeOver = as(Precedence::kTakeOver);
-const ServiceConfig kShared = as(Precedence::kNewcomer, true);
-
-// Nothing is lost or late, and only the dead are silent.
-class MembershipTest : public testing::Test {
- protected:
-  Membership& add(const ServiceConfig& config, std::optional<std::uint32_t> host = std::nullopt) {
-    ++started;
-    Membership& added =
-        all.emplace_back(InstanceId{host.value_or(started), started}, config, record_for(config));
-    added.note_fitness_known();
-    added.set_points({{.token = {{static_cast<std::uint8_t>(started)}}}});
-    return added;
-  }
-  Membership& start(const ServiceConfig& config, std::optional<std::uint32_t> host = std::nullopt) {
-    Membership& added = add(config, host);
-    settle();
-    return added;
-  }
-
-  void knock(Membership& from, const InstanceId id) {
-    const auto to = std::ranges::find(all, id, [](const Membership& it) { return it.self().id; });
-    if (silent.contains(&*to)) {
-      return from.note_silent(id, from.siblings().at(id).entry.version, now);
-    }
-    const wire::Knock knock = from.knock_for(id);
-    to->take(knock);
-    from.note_answer(id, from.edition(), to->answer(knock));
-  }
-
-  bool step(Membership& one) {
-    if (one.wants_lookup()) {
-      one.merge(descriptor);
-      one.note_looked(one.edition(), true);
-      return true;
-    }
-    if (one.may_publish() && &one != cannot_publish && one.take_change()) {
-      if (written_by != &one) one.merge(descriptor);
-      written_by = &one;
-      descriptor = one.contents();
-      one.note_listed();
-      ++revisions;
-      return true;
-    }
-    for (const auto& [id, sibling] : one.siblings()) {
-      if (!one.owes(sibling)) continue;
-      knock(one, id);
-      return true;
-    }
-    return false;
-  }
-
-  void settle() {
-    for (int round = 0; round < 1000; ++round) {
-      bool any = false;
-      for (Membership& one : all) {
-        any |= !silent.contains(&one) && step(one);
-        expect_no_two_serve_unasked();
-      }
-      if (!any) return;
-    }
-    ADD_FAILURE() << "it never settles";
-  }
-
-  void expect_no_two_serve_unasked() {
-    const Membership* last = nullptr;
-    for (const Membership& one : all) {
-      if (one.role() != Role::kServing || silent.contains(&one)) continue;
-      EXPECT_TRUE(last == nullptr || (last->self().priority.shared && one.self().priority.shared));
-      last = &one;
-    }
-  }
-
-  void watch(Membership& watcher, const Membership& watched) {
-    knock(watcher, watched.self().id);
-    settle();
-  }
-
-  // A letter for each, in the order of starting: serving, standing by, looking or silent.
-  std::string roles() const {
-    std::string letters;
-    for (const Membership& one : all)
-      letters += silent.contains(&one) ? 'x' : "LS-"[static_cast<int>(one.role())];
-    return letters;
-  }
-  // The same hosts by number, as visitors would try them, with a space between tiers.
-  std::string order() const {
-    std::string text;
-    for (const auto& tier : tiers(descriptor)) {
-      std::set<char> numbers;
-      for (const Instance& one : tier) numbers.insert(static_cast<char>('0' + one.id.start));
-      text.append(text.empty() ? "" : " ").append(numbers.begin(), numbers.end());
-    }
-    return text;
-  }
-
-  std::list<Membership> all;
-  std::set<const Membership*> silent;
-  const Membership* cannot_publish = nullptr;
-  DescriptorContents descriptor;
-  // Any other is shown it first.
-  const Membership* written_by = nullptr;
-  std::uint32_t started = 0;
-  int revisions = 0;
-  WallTime now = kNow;
-};
 
 TEST_F(MembershipTest, WhoServesFollowsFromTheOptionsAndTheOrderOfStarting) {
   struct Case {
@@ -217,56 +93,6 @@ TEST_F(MembershipTest, NoDescriptorTakesAServingHostOffTheAir) {
   lone.merge({{{.id = {9, 9}, .priority = {.rank = ~0U}, .points = {{}}}}});
   EXPECT_EQ(roles(), "S");
   EXPECT_TRUE(lone.owes(lone.siblings().begin()->second));
-}
-
-TEST_F(MembershipTest, ARestartDropsItsOwnLastRunAndNobodyElses) {
-  const Membership& killed = start(kPlain, 7);
-  silent.insert(&killed);
-  const Membership& restarted = start(kPlain, 7);
-  EXPECT_EQ(order(), "2");
-  EXPECT_EQ(restarted.self().priority, killed.self().priority);
-  EXPECT_TRUE(has_restarted(descriptor, killed.self().id));
-  silent.insert(&restarted);
-  start(kPlain, 8);
-  EXPECT_EQ(order(), "3 2");
-  EXPECT_FALSE(has_restarted(descriptor, restarted.self().id));
-}
-
-TEST_F(MembershipTest, AReplacementTakesThePlaceOfItsLastRun) {
-  ServiceConfig replacing = kPlain;
-  replacing.replaces = true;
-  start(kPlain, 7);
-  start(kPlain, 8);
-  start(replacing, 8);
-  EXPECT_EQ(order(), "1 3 2");
-  start(replacing, 7);
-  EXPECT_EQ(roles(), "---S");
-  EXPECT_EQ(order(), "4 1 3 2");
-}
-
-TEST_F(MembershipTest, NoReplacementPassesAHostThatStartedAtTheSameMoment) {
-  ServiceConfig replacing = kPlain;
-  replacing.replaces = true;
-  Membership& one = add(kPlain, 7);
-  Membership& other = add(kPlain, 8);
-  for (Membership* next : {&one, &other, &one, &other}) step(*next);
-  settle();
-  ASSERT_EQ(one.self().priority, other.self().priority);
-  ASSERT_EQ(roles(), "-S");
-  for (const std::uint32_t host : {7, 8, 7, 7, 7}) {
-    start(replacing, host);
-    EXPECT_EQ(tiers(descriptor).at(0).at(0).id.host, 8U);
-  }
-  EXPECT_EQ(roles(), "---S---");
-}
-
-TEST_F(MembershipTest, ANewcomerThatSharesDoesNotInheritADeadHostsRank) {
-  const Membership& dead = start(kShared);
-  Membership& second = start(kPlain);
-  silent.insert(&dead);
-  watch(second, dead);
-  start(kShared);
-  EXPECT_EQ(roles(), "xS-");
 }
 
 TEST_F(MembershipTest, OneThatTakesOverIsInTheDescriptorBeforeTheOtherStops) {
@@ -510,4 +336,4 @@ TEST_F(MembershipTest, TheSeventeenthIsLeftOutAfterAnyThatAreSilent) {
 }
 
 }  // namespace
-}  // namespace lh
+}  // namespace lh::members

@@ -1,5 +1,6 @@
 // An owner takes an address back from a host that has its old signing keys.
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "client/client.h"
@@ -112,6 +113,8 @@ struct StolenKeys : testing::TestWithParam<Way> {
   }
   void start(Member& host, const KeyTerms& terms) {
     if (host.process) kill(host);
+    // Or its disk would take no keys.
+    host.node.on = true;
     launch<Host>(host, {.network = cast.network,
                         .state = kState,
                         .services = {give_keys(host, terms)},
@@ -263,6 +266,24 @@ TEST_P(StolenKeysInShortPeriods, AVisitorWhoHasMetLaterKeysNeverGoesBack) {
   EXPECT_EQ(at_owner.bytes, 2U);
 }
 
+// A known issue: the promise is expected to fail.
+TEST_P(StolenKeysInShortPeriods, ANewVisitorCanReachTheThiefWhileTheOwnerIsDown) {
+  take_back();
+  kill(owner);
+  run_for(6min);
+  visit(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(at_thief.bytes, 0U), "at_thief");
+}
+
+// A known issue: the promise is expected to fail.
+TEST_P(StolenKeys, AStreamToTheThiefCanGoOnWhileTheSeatsAreSilent) {
+  visit(0, true);
+  client.node.sabotage.ignores_descriptors = true;
+  take_back();
+  run_for(KeyWatch::kLife + 10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(at_client.open, 0), "at_client");
+}
+
 struct KeysThatRunOut : StolenKeys {
   KeysThatRunOut() : StolenKeys(2min, 1) {}
 };
@@ -361,6 +382,28 @@ TEST_P(KeysThatStandInShortPeriods, AStreamOutlastsTheClientKeyThatOpenedIt) {
   });
   run_for(7min);
   EXPECT_EQ(at_client.open, 1);
+}
+
+TEST_P(KeysThatStandInShortPeriods, EitherOfTwoHostsThatWereRetiredApartKeepsTheNoticeUp) {
+  kill(thief);
+  thief.node.sabotage.ignores_descriptors = false;
+  const auto terms = [this](std::uint8_t salt) {
+    const Acting acting(client.node);
+    return KeyTerms{{1, {salt}}, sign_retirement(*identity, std::nullopt)};
+  };
+  start(thief, terms(1));
+  run_for(30s);
+  start(owner, terms(2));
+  run_for(3min);
+  for (const Member* host : {&thief, &owner}) {
+    ASSERT_EQ(status(*host)["retired"], true);
+    EXPECT_FALSE(status(*host).contains("superseded"));
+  }
+  kill(thief);
+  run_for(6min);
+  visit(0);
+  ASSERT_EQ(failures.size(), 1U);
+  EXPECT_EQ(failures[0].fault, Fault::kRetired);
 }
 
 auto every_way() { return testing::Values(Way::kPlain, Way::kRiding, Way::kPrivate, Way::kShared); }

@@ -1,0 +1,17 @@
+# Limits of keys, names and copies that stay
+
+**Found by** a model tester, who read the documents of 0.4.0. All are open. Each was reasoned about, and no cure was built.
+
+| What happens | Why it stays |
+|---|---|
+| A client goes by its stored list of names until a fetch succeeds | It cannot tell a withheld list from a publisher that is down. An end date would stop every listed name whenever a publisher's offline key was late. Waiting for the first fetch at every way in, as `browse` does, **is possible and has not been tried**: the proxies resolve a name while they parse a request, and cannot yet pause there |
+| In a browser other than `browse`, a moved name takes the old site's cookies and scripts with it | The browser keys those by name, and a SOCKS proxy cannot clear them. Refusing a moved name would defeat lists |
+| A clone of a whole disk resets the streams of an original that is cut off | Its disk is that of a host that lost power, and the original's silence is the same too. To wait for the original would hold up the visitors of every host that crashes |
+| A barred guard is dialled again after a restart on a read-only disk | Nothing could record the bar, so the node is in the state of one that was off at the vote. It must dial a guard to learn more |
+| A client whose guards are silent shows its address to other relays within seconds | It cannot tell blocked guards from guards that have left. A longer wait only delays an attacker who holds the line, and is an outage for everyone else: see [the search](../roster-search.md) |
+| Drafts of keys that a killed 0.3.0 left are not removed | Their names end in any six letters, as does `tips.key.backup`. To remove one could lose an address |
+| A killed `service sign` leaves part of the keys in `--out`, where files cannot be unnamed | The bytes must have some name while they are written, and that is the one which the operator knows |
+| Plain `check` passes at a thief's host | That host has the owner's own keys. Only something of the owner's tells them apart, which is what `--keys` gives |
+| A lost state folder gives a new address, unless the service names one | Nothing is left to tell that start from a first one |
+
+**Tests, expected to fail.** `test_a_client_that_starts_does_not_go_to_an_address_withdrawn_meanwhile`, `MembershipTest.ACloneCanPassForTheRestartOfAnOriginalThatIsCutOff`.
