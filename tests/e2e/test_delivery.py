@@ -761,6 +761,31 @@ def test_a_service_gets_all_that_precedes_a_programs_reset(lab, network, client,
     assert status_after_an_answer(lab, network, client, last, take_all_late, "abort()") == 0
 
 
+@known_issue
+def test_run_tells_of_bytes_that_its_programs_abort_dropped(lab, network, client):
+    listener, target = narrow_listener(lab)
+    script = f"""
+import contextlib, socket, struct
+stream, sent = socket.create_connection(("{lab.host(network, {7: target}).address}", 7)), 0
+stream.recv(1)
+stream.settimeout(1)
+with contextlib.suppress(TimeoutError):
+    while True:
+        sent += stream.send(bytes(65536))
+stream.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+stream.close()
+print(sent)
+"""
+    process = command(lab, client, "run", "--", sys.executable, "-uc", script)
+    with listener.accept()[0] as stream:
+        stream.sendall(b"!")
+        sent = int(process.stdout.readline())
+        arrived = len(read_to_any_end(stream))
+    status = process.wait(PATIENCE)
+    with promised():
+        assert arrived == sent or status != 0
+
+
 def test_run_is_in_doubt_if_a_service_reads_its_last_message_and_resets(lab, network, client):
     def take_and_reset(stream, host):
         stream.recv(1, socket.MSG_PEEK)

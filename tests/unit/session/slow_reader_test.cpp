@@ -43,6 +43,18 @@ TEST_F(OpenQuestion, HoldsBackLaterBytesForAsLongAsTheBackendCatchesUp) {
 }
 
 // A known issue: the promise is expected to fail.
+TEST_F(OpenQuestion, CanStayOpenBehindAWriterIfTheBackendReadsSeldom) {
+  ask(100'000);
+  for (int steps = 1; steps <= 3000; ++steps) {
+    step();
+    if (steps % 600 == 0) read = talk.backend.received - 1;
+  }
+  ASSERT_GT(read, 100'000U);
+  const std::size_t confirmed = talk.visitor.confirmed.read;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(confirmed, 100'000U), "confirmed");
+}
+
+// A known issue: the promise is expected to fail.
 TEST(SlowReader, CanLoseTheTailOfALongAnswerThatAResetFollows) {
   World world;
   Talk& talk = world.open(true);
