@@ -20,7 +20,8 @@ StemCourier::StemCourier(Origin& origin, Colour colour, Origin::StemSource stems
       stems_(std::move(stems)),
       passenger_(std::move(passenger)),
       hedge_(origin.loop()),
-      await_stem_(origin.loop()) {}
+      await_stem_(origin.loop()),
+      release_(origin.loop()) {}
 
 bool StemCourier::Route::may_end_at_seat() const {
   return std::ranges::any_of(
@@ -50,6 +51,12 @@ void StemCourier::put(const NodeId& directory, Bytes request, Answered done, boo
     finish(id, std::nullopt);
   });
 
+  // The message that it would have joined has left, so it waits for an answer or a hedge.
+  if (in_reserve && hedge_.running() && !routes_.empty() && routes_.front().tags_used > 0 &&
+      routes_.front().beginning == 0) {
+    for (Route& route : routes_) route.held_back.push_back(id);
+    return;
+  }
   if (routes_.empty() || routes_.front().tags_used == wire::kMostErrands ||
       routes_.front().misses >= kMostMisses || routes_.front().may_end_at_seat()) {
     return add_route();
@@ -67,7 +74,7 @@ void StemCourier::await_answer(const Route& route) {
   hedge_.start(route.stem->patience(1) + (reserves ? more : 0s), [this] { hedge(); });
 }
 
-void StemCourier::add_route() {
+void StemCourier::add_route(bool sparing) {
   if (!origin_.can_spare_stem(colour_)) {
     return await_stem_.start(origin_.random().between(kStemPoll / 3, kStemPoll), [this] {
       if (!questions_.empty()) add_route();
@@ -80,14 +87,27 @@ void StemCourier::add_route() {
   const NodeId tried = has_end ? routes_.front().stem->last_hop() : NodeId{};
   const auto route = routes_.emplace(routes_.begin());
   route->stem = stems_(tried);
-  const auto send_all = [this, route](ByteSpan /*reply*/) {
-    for (const auto& [id, question] : questions_) send(*route, id);
+  const auto send_all = [this, route, sparing](ByteSpan /*reply*/) {
+    route->held_back.clear();
+    int reserves = 0;
+    for (const auto& [id, question] : questions_) {
+      const bool waits = sparing && question.in_reserve && ++reserves > 1;
+      waits ? route->held_back.push_back(id) : send(*route, id);
+    }
   };
   route->stem->on_reply = send_all;
   route->stem->on_message = [this, route](ByteSpan message) { receive(route, message); };
   route->stem->on_closed = [this, route] { lose(route); };
   await_answer(*route);
   if (route->stem->built()) send_all({});
+}
+
+void StemCourier::send_held_back() {
+  if (routes_.empty()) return;
+  Route& route = routes_.front();
+  for (const std::uint64_t id : std::exchange(route.held_back, {})) {
+    if (questions_.contains(id)) send(route, id);
+  }
 }
 
 void StemCourier::send(Route& route, std::uint64_t question) {
@@ -149,6 +169,8 @@ void StemCourier::take_answer(Routes::iterator route, wire::Extended answer) {
   routes_.splice(routes_.begin(), routes_, route);
   routes_tried_ = 0;
   hedge_.stop();
+  // Not at once, since this answer may end the lookup.
+  if (!route->held_back.empty()) release_.start(0s, [this] { send_held_back(); });
   if (!answer.reply) {
     ++route->misses;
     return finish(errand.question, std::nullopt);
@@ -228,7 +250,9 @@ void StemCourier::lose(Routes::iterator route) {
 void StemCourier::hedge() {
   if (questions_.empty() || routes_.empty() || routes_tried_ >= kMostRoutes) return;
   routes_.front().stem->suspect();
-  if (origin_.may_hedge(colour_)) return add_route();
+  // Questions that have left are likelier in a queue than lost, so the first hedge repeats few.
+  const bool sparing = routes_tried_ == 1 && routes_.front().tags_used > 0 && !passenger_;
+  if (origin_.may_hedge(colour_)) return add_route(sparing);
   hedge_.start(origin_.patience(colour_, 4), [this] { hedge(); });
 }
 

@@ -46,6 +46,8 @@ class StemCourier final : public Courier {
     std::size_t tags_used = 0;
     // Errands that brought no real answer, since one last did.
     int misses = 0;
+    // Reserves that leave only once this stem has brought an answer.
+    std::vector<std::uint64_t> held_back;
     // The next message, which waits for the handshakes that are still being begun.
     Bytes outgoing;
     std::size_t beginning = 0;
@@ -54,7 +56,8 @@ class StemCourier final : public Courier {
   using Routes = std::list<Route>;
 
   void put(const NodeId& directory, Bytes request, Answered done, bool in_reserve);
-  void add_route();
+  void add_route(bool sparing = false);
+  void send_held_back();
   void await_answer(const Route& route);
   void send(Route& route, std::uint64_t question);
   static void flush(Route& route);
@@ -80,6 +83,7 @@ class StemCourier final : public Courier {
   int routes_tried_ = 0;
   Timer hedge_;
   Timer await_stem_;
+  Timer release_;
   Lifetime lifetime_;
 };
 

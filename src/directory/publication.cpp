@@ -14,6 +14,8 @@ namespace {
 
 constexpr Duration kLongestFirstTry = 5s;
 constexpr Duration kUsualPublish = 10s;
+// Answers that come far apart must be confirmed, which needs their stems again.
+constexpr Duration kStemsKept = 1min;
 // Between tries at one seat, while the descriptor is not acknowledged and after it is.
 constexpr Duration kLongestPause = 8s;
 constexpr Duration kLongestLatePause = 60s;
@@ -22,6 +24,8 @@ constexpr puzzle::Effort kSmallToll = 10;
 constexpr unsigned kTriesWhileUnsure = 4;
 // The roster's word that a seat is down counts as this many failures.
 constexpr unsigned kTriesInDownMark = 5;
+// No reply from a seat that is not needed counts as this many, since it may be overloaded.
+constexpr unsigned kTriesInSilence = 4;
 
 std::string_view describe(wire::Declined declined) {
   switch (declined) {
@@ -136,9 +140,11 @@ void Publication::step() {
   if (settled_ && audit_at_ == Time::max()) {
     audit_at_ = now + context_.random.between(audit_gap(), 2 * audit_gap());
   }
+  const bool may_confirm =
+      !settled_ || (!acknowledgement_ && seating_.binding && now < started_ + kStemsKept);
+  if (may_confirm) wake = std::min(wake, started_ + kStemsKept);
   for (Holder& holder : holders_) {
-    // A slow first try needs its stems again.
-    if (!holder.waiting && (settled_ || !holder.holding)) holder.courier.reset();
+    if (!holder.waiting && (!may_confirm || !holder.holding)) holder.courier.reset();
   }
   timer_.start_at(std::min(wake, audit_at_), [this] { step(); });
   on_progress();
@@ -328,7 +334,8 @@ void Publication::take(Holder& holder, Time asked, const std::optional<Bytes>& b
   const auto* declined = reply ? std::get_if<wire::Declined>(&*reply) : nullptr;
   const auto before = std::exchange(holder.holding, std::nullopt);
   if (holding != nullptr && holding->digest == digest_) holder.holding = *holding;
-  if (!before) holder.lease = {};
+  // Silence does not show that it lost anything, and its next answer names its process.
+  if (reply && !holder.holding) holder.lease = {};
   if (holder.holding) holder.lease.renew(holder.holding->process, asked, context_.scheduler.now());
   landed_ |= holder.holding.has_value();
   holder.declined = declined != nullptr ? std::optional(*declined) : std::nullopt;
@@ -344,9 +351,11 @@ void Publication::take(Holder& holder, Time asked, const std::optional<Bytes>& b
       seating_.has(holder.id) && seating_.binding ? counts(holder) : holder.holding.has_value();
   holder.tries = done ? 0 : holder.tries + 1;
   holder.was_down = !reply && context_.rings.is_known_down(holder.id);
+  const bool can_wait = !reply && acknowledgement_ && votes() >= seating_.quorum();
+  const unsigned more = holder.was_down ? kTriesInDownMark : can_wait ? kTriesInSilence : 0;
   holder.again_at =
       context_.scheduler.now() +
-      pause_after(holder.tries + (holder.was_down ? kTriesInDownMark : 0),
+      pause_after(holder.tries + more,
                   acknowledgement_ || holder.was_down ? kLongestLatePause : kLongestPause,
                   context_.random);
   if (holder.declined == wire::Declined::kNotResponsible ||

@@ -96,14 +96,14 @@ Time Search::step() {
   const auto live = std::ranges::count_if(
       seating_.seats, [&](const SeatState& seat) { return !rings.is_down(seat.id); });
   const bool weak = std::cmp_less(live, quorum());
-  const bool troubled =
-      before.votes + before.hopeful < quorum() || (now >= very_slow && hint() == nullptr);
+  const bool too_few = before.votes + before.hopeful < quorum();
+  const bool troubled = too_few || (now >= very_slow && hint() == nullptr);
   // The newest roster may know of seats that have come back, or have taken others' places.
   if ((weak || troubled) && rings.unsettle()) return step();
   const Time overdue = slow + kWaitWithoutHedge;
   widened_ = widened_ || context_.request.purpose == LookupRequest::Purpose::kFetch ||
              now >= overdue || (now >= slow && context_.request.may_hedge());
-  Time wake = ask_seats(before, widened_ || before.setbacks > 0 || weak);
+  Time wake = ask_seats(before, widened_ || too_few || weak);
   const Time next_hedge = despair(weak, troubled);
   // A service turns to the spare holders only if fewer than k seats take its descriptor.
   if (desperate_ && before.answered + (now < very_slow ? before.hopeful : 0) < seating_.k)
@@ -207,8 +207,11 @@ Time Search::ask_seats(Tally tally, bool all) {
 }
 
 void Search::ask(Asked& asked) {
+  // Until some question has ended, a delay is likelier the stem's than the seats'.
+  const auto has_ended = [](const Asked& one) { return one.tries > (one.waiting ? 1 : 0); };
+  const bool early = first_step_ || (!desperate_ && std::ranges::none_of(asked_, has_ended));
   asked.in_reserve =
-      first_step_ && !context_.request.needs_quorum() &&
+      early && !context_.request.needs_quorum() &&
       std::cmp_greater_equal(std::ranges::count_if(asked_, &Asked::waiting), votes_for_hint());
   asked.waiting = true;
   ++asked.tries;

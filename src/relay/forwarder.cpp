@@ -1,5 +1,6 @@
 #include "relay/forwarder.h"
 
+#include "base/backoff.h"
 #include "wire/fork.h"
 #include "wire/sequence.h"
 
@@ -45,12 +46,21 @@ void Forwarder::hear(ByteSpan message) {
     if (!request.errand || !admit(request)) return on_closed();
     reserves_.push_back(std::move(request));
   }
-  leader_ = reserves_.front().tag;
+  leaders_.clear();
+  begin_next_reserve();
+}
+
+// Behind a queue every errand is overdue, so the reserves leave one by one, at gaps that double.
+void Forwarder::begin_next_reserve() {
+  reserve_.stop();
+  if (reserves_.empty()) return;
+  const std::uint8_t tag = leaders_.emplace_back(reserves_.front().tag);
   begin(reserves_.front());
   reserves_.erase(reserves_.begin());
-  const auto leader = attempts_.find(leader_);
-  if (leader == attempts_.end()) return begin_reserves();
-  reserve_.start_at(leader->second.due, [this] { begin_reserves(); });
+  const auto leader = attempts_.find(tag);
+  if (leader == attempts_.end()) return begin_next_reserve();
+  reserve_.start(doubled(leader->second.due - loop_.now(), leaders_.size() - 1, kExtendLimit),
+                 [this] { begin_next_reserve(); });
 }
 
 void Forwarder::extend(const wire::Extend& request) {
@@ -97,10 +107,13 @@ void Forwarder::finish(std::uint8_t tag, std::optional<Bytes> reply) {
       (std::exchange(for_good_, false) && replied) || (attempts_.at(tag).stays && is_long);
   auto channel = attempts_.extract(tag).mapped().next.take_channel();
   answer({tag, std::move(reply)});
-  if (tag == leader_ && !joins) {
-    if (!is_long) begin_reserves();
-    reserve_.stop();
-    for (const wire::Extend& spared : std::exchange(reserves_, {})) answer({spared.tag, Bytes()});
+  if (!joins && std::ranges::count(leaders_, tag) > 0) {
+    if (is_long) {
+      reserve_.stop();
+      for (const wire::Extend& spared : std::exchange(reserves_, {})) answer({spared.tag, Bytes()});
+    } else {
+      replied ? begin_reserves() : begin_next_reserve();
+    }
   }
   // A visit goes on with a descriptor or a failure. Anything else is of use only in a quorum.
   Time due = Time::min();

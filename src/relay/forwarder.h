@@ -49,6 +49,7 @@ class Forwarder {
   void hear(ByteSpan message);
   [[nodiscard]] bool admit(const wire::Extend& request);
   void begin(const wire::Extend& request);
+  void begin_next_reserve();
   void begin_reserves();
   void finish(std::uint8_t tag, std::optional<Bytes> reply);
   void answer(const wire::Extended& answer);
@@ -62,9 +63,9 @@ class Forwarder {
   std::size_t asked_ = 0;
   // The one attempt under way is to become part of the circuit.
   bool for_good_ = false;
-  // Errands that came in one message with `leader_`, and wait to see what it brings.
+  // Errands that came in one message with `leaders_`, and wait to see what those bring.
   std::vector<wire::Extend> reserves_;
-  std::uint8_t leader_ = 0;
+  std::vector<std::uint8_t> leaders_;
   Timer reserve_{loop_};
   // Answers that wait to share a cell.
   Bytes answers_;

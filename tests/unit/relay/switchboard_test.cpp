@@ -207,13 +207,14 @@ class ErrandsTest : public SwitchboardTest {
     EXPECT_TRUE(answers(stem_));
   }
 
-  void send_together(std::initializer_list<std::uint8_t> relays, std::size_t size) {
+  void send_together(std::initializer_list<std::uint8_t> relays, std::size_t size,
+                     int first_tag = 0) {
     Bytes message;
     for (const std::uint8_t relay : relays) {
       const auto handshake =
           HopHandshake::begin(nodes_[relay]->keys.current(), {3, wire::ToDirectory{Bytes(size)}});
-      append(message, wire::encode(wire::Extend{true, relay, nodes_[relay]->peer.id,
-                                                handshake.value().create}));
+      append(message, wire::encode(wire::Extend{true, static_cast<std::uint8_t>(first_tag + relay),
+                                                nodes_[relay]->peer.id, handshake.value().create}));
     }
     stem_.circuit->send(message);
   }
@@ -260,6 +261,16 @@ TEST_F(ErrandsTest, ReservesAreSparedAfterALongReply) {
 TEST_F(ErrandsTest, ASilentDirectoryHoldsUpNeitherTheReservesNorTheirReplies) {
   send_together({5, 4, 3}, 10);
   EXPECT_FALSE(await_answers(2).contains(5));
+}
+
+TEST_F(ErrandsTest, ALateDirectoryCostsOnlyOneReserve) {
+  bool spared = false;
+  for (int first_tag = 0; first_tag < 200 && !spared; first_tag += 10) {
+    stem_.messages.clear();
+    send_together({5, 4, 3}, 800, first_tag);
+    spared = await_answers(2).at(first_tag + 3) == 0;
+  }
+  EXPECT_TRUE(spared);
 }
 
 TEST_F(ErrandsTest, ARepeatedTagClosesTheCircuit) {

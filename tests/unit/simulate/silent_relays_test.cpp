@@ -6,6 +6,8 @@
 #include "crypto/address.h"
 #include "director.h"
 #include "running.h"
+#include "wire/codec.h"
+#include "wire/directory.h"
 
 namespace lh::sim {
 namespace {
@@ -89,6 +91,37 @@ TEST_F(SilentRelays, AnAttemptSoonSaysThatItsRendezvousPointIsOverdue) {
   EXPECT_TRUE(overdue);
   const Acting acting(client.node);
   attempt.reset();
+}
+
+TEST_F(SilentRelays, ALookupsFirstHedgeHoldsItsReservesBackUntilItIsAnswered) {
+  NodeId seat;
+  std::unique_ptr<Circuit> silent;
+  std::unique_ptr<Courier> courier;
+  std::vector<Time> answered;
+  client.process->defer([&] { silent = origin().stem(Colour::kAmber, {}).circuit; });
+  run_for(1s);
+  machine_of(silent->last_hop()).cut();
+  for (const RelayInfo& relay : origin().roster()->relays()) {
+    if (relay.relay_class == RelayClass::kVisible && relay.id != silent->last_hop())
+      seat = relay.id;
+  }
+  client.process->defer([&] {
+    courier = origin().courier(Colour::kAmber, [&](const NodeId& /*tried*/) {
+      return silent ? std::move(silent) : origin().stem(Colour::kAmber, seat).circuit;
+    });
+    const Bytes get = wire::encode<wire::DirectoryRequest>(wire::GetDescriptor{});
+    const auto note = [&](const std::optional<Bytes>& reply) {
+      if (reply) answered.push_back(origin().loop().now());
+    };
+    courier->ask(seat, get, note);
+    for (int i = 0; i < 4; ++i) courier->ask_in_reserve(seat, get, note);
+  });
+  run_for(5s);
+  const Acting acting(client.node);
+  courier.reset();
+  ASSERT_EQ(answered.size(), 5U);
+  // A round trip of the whole path.
+  EXPECT_GE(answered[2] - answered[1], 190ms);
 }
 
 }  // namespace
