@@ -88,6 +88,14 @@ Verdict verdict(const Evidence& evidence, Time now) {
     return Verdict{fault, evidence.started + (evidence.spent ? 0s : std::min(wait, kLongestVisit)),
                    evidence_since, asked_since ? std::nullopt : left};
   };
+  // For an error that rests only on silence. An earlier `overloaded` would say that nothing was
+  // sent.
+  const auto unanswered = [&](Duration wait, Fault fault, Time evidence_since) {
+    if (!evidence.overloaded && !evidence.was_overloaded) return after(wait, fault, evidence_since);
+    Verdict refused = after(wait, Fault::kOverloaded, now);
+    refused.due = std::max(refused.due, evidence.started + kErrorAfter);
+    return refused;
+  };
 
   const Duration limit = std::max(kErrorAfter, kPatiencesBeforeError * evidence.patience);
 
@@ -107,12 +115,12 @@ Verdict verdict(const Evidence& evidence, Time now) {
   // A live host may be refused its circuits too, so then no lease's end counts. A visit that a
   // point holds has cost nearly all that it will, and goes on.
   if (evidence.overloaded)
-    return after(evidence.held ? kLongestVisit : kErrorAfter, Fault::kOverloaded, now);
+    return unanswered(evidence.held ? kLongestVisit : kErrorAfter, Fault::kOverloaded, now);
 
   if (!evidence.points) {
     const Duration wait = evidence.lookups >= 2 ? limit : kLongestVisit;
     if (evidence.unreadable) return after(wait, fault_of(*evidence.unreadable), asked);
-    return after(wait, lookup ? Fault::kNoQuorum : Fault::kTimeout, asked);
+    return unanswered(wait, lookup ? Fault::kNoQuorum : Fault::kTimeout, asked);
   }
   if (lookup && asked_since) {
     const bool quorum = lookup->outcome == Outcome::kFound || lookup->outcome == Outcome::kNotFound;
@@ -129,8 +137,9 @@ Verdict verdict(const Evidence& evidence, Time now) {
   }
   // A service that answers is not looked up again, so the last attempt is the newest evidence.
   if (evidence.rendezvous_failed)
-    return after(kLongestVisit, Fault::kRendezvousFailed, std::max(asked, evidence.last_attempt));
-  return after(kLongestVisit, Fault::kTimeout, asked);
+    return unanswered(kLongestVisit, Fault::kRendezvousFailed,
+                      std::max(asked, evidence.last_attempt));
+  return unanswered(kLongestVisit, Fault::kTimeout, asked);
 }
 
 }  // namespace lh

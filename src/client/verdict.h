@@ -58,6 +58,8 @@ struct Evidence {
   bool has_others = false;
   // Relays are refusing this client's circuits.
   bool overloaded = false;
+  // They have done so since this visit had its turn, which explains any silence.
+  bool was_overloaded = false;
 
   struct Lookup {
     LookupResult::Outcome outcome = LookupResult::Outcome::kNoQuorum;

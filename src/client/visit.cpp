@@ -458,6 +458,7 @@ const Evidence& Visit::evidence() {
   if (evidence_.points && evidence_.points->empty() && !descriptor_->contents()->instances.empty())
     evidence_.points->push_back({Setback::kWithdrawn, evidence_.started, Time::max()});
   evidence_.overloaded = port_->overloaded();
+  evidence_.was_overloaded |= evidence_.overloaded && !evidence_.queued;
   evidence_.patience = std::max(evidence_.patience, port_->patience(kToPoint));
   evidence_.held = ride_timer_.running() || std::ranges::any_of(tries_, &Try::reached_point);
   evidence_.spent = progress_.attempts >= kMostAttempts && tries_.empty();

@@ -259,7 +259,17 @@ std::map<const Member*, std::vector<Time>> demand_on_hosts(const Cast& cast) {
   return demand;
 }
 
-// No live service is called offline or not found, and no idle one busy.
+// A line that stays as it is for the rest of the run is no fault once it has settled.
+bool is_near_fault(const Cast& cast, const RequestRecord& request) {
+  return std::ranges::any_of(cast.scenario.faults, [&](const FaultPlan& fault) {
+    const bool is_line = fault.kind == FaultPlan::Kind::kLine;
+    const Duration until = fault.until.value_or(is_line ? fault.at : cast.scenario.duration);
+    return cast.zero + fault.at <= request.ended && request.due < cast.zero + until + kSettling;
+  });
+}
+
+// No live service is called offline or not found, and no idle one busy. With no fault about, no
+// visit to one times out or lacks a quorum.
 Finding check_errors(const Cast& cast, std::map<std::string, int>& by_error) {
   const auto demand = demand_on_hosts(cast);
   const auto is_false = [&](const RequestRecord& request, const Cast::Service& service) {
@@ -268,6 +278,8 @@ Finding check_errors(const Cast& cast, std::map<std::string, int>& by_error) {
     };
     if (request.outcome == "offline" || request.outcome == "not_found")
       return std::ranges::any_of(service.hosts, lives);
+    if (request.outcome == "timeout" || request.outcome == "no_quorum")
+      return std::ranges::any_of(service.hosts, lives) && !is_near_fault(cast, request);
     if (request.outcome != "busy") return false;
     const Time from = request.due - kLoadMemory;
     const bool flooded = std::ranges::any_of(cast.scenario.traffic, [&](const Traffic& traffic) {
