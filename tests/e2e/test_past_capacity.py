@@ -159,6 +159,28 @@ def test_a_network_short_of_packets_serves_every_visit_during_a_cut(tmp_path):
         assert seen["success"] >= 0.999, seen
 
 
+@known_issue
+def test_busy_relays_serve_every_visit_during_a_cut(tmp_path):
+    scenario = """
+        hellos = "separate"
+        duration_s = 30
+        warm_up_s = 60
+        lead_in_s = 10
+        machines = [
+          { name = "authority", authorities = 1 },
+          { name = "relays", count = 11, relays = 66, cores = 1, speed = 0.05 },
+          { name = "users", count = 11, hosts = 11, services = 600, clients = 2000 },
+        ]
+        traffic = [{ kind = "visits", rate = 64 }, { kind = "dead", rate = 32 }]
+        faults = [{ kind = "cut", machines = "relays", count = 1, at_s = 10 }]
+    """
+    report = simulate(tmp_path, scenario)
+    seen = report["groups"]["all"]
+    assert seen["success"] > 0.3, seen
+    with promised():
+        assert seen["success"] >= 0.999, seen
+
+
 def test_a_network_short_of_packets_recovers_from_a_restart_of_its_relays(tmp_path):
     report = simulate(tmp_path, (ROOT / "scenarios/restart-small.toml").read_text())
     assert report["goals"] and all(goal["met"] for goal in report["goals"]), report["goals"]
