@@ -98,9 +98,12 @@ struct StolenKeys : testing::TestWithParam<Way> {
   ServiceConfig give_keys(Member& host, const KeyTerms& terms) {
     const Acting acting(host.node);
     const WallTime now = client.process->wall();
-    wire::save(service_file(kState, "site", ".signing"),
-               SigningKeys::make(*identity, cast.network.parameters.period, now,
-                                 periods_signed * cast.network.parameters.period, terms));
+    SigningKeys keys = SigningKeys::make(*identity, cast.network.parameters.period, now,
+                                         periods_signed * cast.network.parameters.period, terms);
+    for (Delegation& each : keys.delegations) {
+      if (!signs_proofs) each.proof.reset();
+    }
+    wire::save(service_file(kState, "site", ".signing"), keys);
     Tally& tally = &host == &thief ? at_thief : at_owner;
     const BuiltIn backend = [&tally](const auto&...) { return std::make_unique<Sink>(tally); };
     return {
@@ -174,6 +177,8 @@ struct StolenKeys : testing::TestWithParam<Way> {
   std::vector<std::unique_ptr<Call>> calls;
   bool sends_at_once = true;
   bool brings_key = true;
+  // Release 0.4.0 did not.
+  bool signs_proofs = true;
   Sink* last_opened = nullptr;
   std::vector<Failure> failures;
 };
@@ -282,6 +287,30 @@ TEST_P(StolenKeys, AStreamToTheThiefCanGoOnWhileTheSeatsAreSilent) {
   take_back();
   run_for(KeyWatch::kLife + 10s);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(at_client.open, 0), "at_client");
+}
+
+// A known issue: the promise is expected to fail. A visitor of 0.4.0 comes, so this marks the rest.
+TEST_P(StolenKeysInShortPeriods, AVisitorCanRefuseKeysThatTheLastReleaseMade) {
+  kill(thief);
+  take_back();
+  run_for(5s);
+  visit(0);
+  signs_proofs = false;
+  take_back();
+  run_for(6min);
+  visit(1);
+  ASSERT_EQ(at_owner.bytes, 2U);
+  visit(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(at_owner.bytes, 3U), "at_owner");
+}
+
+// A known issue: the promise is expected to fail.
+TEST_P(StolenKeysInShortPeriods, ADrainThatOutlastsTheLastDescriptorCanBeCutShort) {
+  visit(0, true);
+  ASSERT_EQ(at_client.open, 1);
+  thief.process->defer([this] { inside<Host>(thief).drain(20min, [] {}); });
+  run_for(8min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(at_client.open, 1), "at_client");
 }
 
 struct KeysThatRunOut : StolenKeys {
