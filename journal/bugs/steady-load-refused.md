@@ -34,7 +34,8 @@ The last column also has other fixes of 0.4.1, among them a first lookup that as
 | Medium `restart-relays-packets` | 901 | 94.7% | 94.1% |
 | `silent10-packets` | 901 | 99.89% | 99.92% |
 
-With the other fixes and without this one, the medium surge serves **40**, 72, 75, 68 and 72. With an earlier form of this one alone, seed 901 serves 74. A run goes well or badly from its first seconds, which we did not trace.
+**The medium surge is worse than in 0.4.0.** Over seeds 901 to 909, 0.4.0 serves 71 a second and fails 3 owed fetches in all. With only the other fixes that is 66 and 10, and with this one too, 63 and 17.
+Single runs differ by more than the last two means do. With an earlier form of this one alone, seed 901 serves 74. A run goes well or badly from its first seconds, which we did not trace.
 
 ## What else was tried
 

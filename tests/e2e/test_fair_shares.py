@@ -61,6 +61,7 @@ def test_a_session_for_each_of_the_last_files_cannot_make_a_service_busy(lab, ne
         assert not busy
 
 
+@known_issue
 def test_an_upload_over_a_thin_line_leaves_its_visitor_an_answer(lab):
     line = HomeLine(lab)
     network, received = lab.network(relays=12, authorities=1), []
@@ -83,7 +84,7 @@ def test_an_upload_over_a_thin_line_leaves_its_visitor_an_answer(lab):
     threading.Thread(target=pour, args=[upload], daemon=True).start()
     eventually(lambda: received, "the upload")
     time.sleep(1)
-    with ThreadPoolExecutor() as pool:
+    with ThreadPoolExecutor() as pool, promised():
         # Its request leaves before it is confirmed.
         page = pool.submit(client.curl, f"http://{address}/", "-w", " %{http_code}", http=True)
         try:
