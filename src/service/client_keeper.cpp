@@ -51,7 +51,7 @@ void ClientKeeper::configure(StoredService& found, bool on_trial) {
     record_->restore(std::move(found.decisions), found.revoked);
   }
   if (lacks_file) record_->forget_names();
-  record_->set_generation(found.identity->terms().generation);
+  record_->set_generation(found.identity->terms().generation, now_());
   if (restores && !state_.empty()) record_->drop_doubted_except(found.revoked);
   review();
 }

@@ -33,14 +33,6 @@ Digest checksum_of(const ClientDecisions& decisions) {
   return hash("client decisions 2", {wire::encode(decisions)});
 }
 
-// The stamp of a revocation that a thief may have made.
-constexpr std::uint32_t kDoubted = 1;
-
-Revocations::List less_doubted(Revocations::List words) {
-  std::erase_if(words, [](const auto& word) { return word.stamp == kDoubted; });
-  return words;
-}
-
 std::uint32_t seconds_of(WallTime time) {
   return static_cast<std::uint32_t>(time.time_since_epoch() / 1s);
 }
@@ -89,29 +81,34 @@ void ClientRecord::restore(ClientDecisions stored, const Revocations::List& copi
   ++version_;
 }
 
-void ClientRecord::set_generation(const KeyGeneration& generation) {
+void ClientRecord::set_generation(const KeyGeneration& generation, WallTime now) {
   const auto before = std::exchange(kept_.generation, generation);
   if (before == generation) return;
   ++version_;
   if (!before) return;
+  kept_.doubted_until = seconds_of(now) | 1U;
   Revocations::List heard = std::exchange(revocations_, own_).all();
   std::erase_if(heard, [](const auto& word) { return word.stamp % 2 == 0; });
-  const Revocations::List own = own_.all();
-  for (auto& word : heard) {
-    const auto said = std::ranges::find(own, word.client, &wire::Revocation::client);
-    word.stamp = said != own.end() ? said->stamp | 1U : kDoubted;
-  }
+  for (auto& word : heard) word.stamp = std::min(word.stamp, kept_.doubted_until);
   revocations_.merge(heard);
 }
 
-void ClientRecord::drop_doubted_except(const Revocations::List& copied) {
-  Revocations::List words = std::exchange(revocations_, {}).all();
-  version_ += std::erase_if(words, [&](const wire::Revocation& word) {
-    if (word.stamp != kDoubted) return false;
-    const auto copy = std::ranges::find(copied, word.client, &wire::Revocation::client);
-    return copy == copied.end() || copy->stamp % 2 == 0;
+Revocations::List ClientRecord::less_doubted(Revocations::List words,
+                                             const Revocations::List& vouched) const {
+  std::erase_if(words, [&](const wire::Revocation& word) {
+    const auto agrees = [&](const wire::Revocation& other) {
+      return other.client == word.client && other.stamp % 2 == 1;
+    };
+    return word.stamp % 2 == 1 && word.stamp <= kept_.doubted_until &&
+           std::ranges::none_of(own_.all(), agrees) && std::ranges::none_of(vouched, agrees);
   });
-  revocations_.merge(words);
+  return words;
+}
+
+void ClientRecord::drop_doubted_except(const Revocations::List& copied) {
+  const Revocations::List kept = less_doubted(std::exchange(revocations_, {}).all(), copied);
+  revocations_.merge(kept);
+  ++version_;
 }
 
 void ClientRecord::follow(const ClientKeys& setting, const ClientKeys& named, WallTime now) {
@@ -192,7 +189,7 @@ void ClientRecord::strike() {
 }
 
 void ClientRecord::merge(const Revocations::List& words, Source source) {
-  if (!revocations_.merge(source == Source::kEarlierRun ? less_doubted(words) : words)) return;
+  if (!revocations_.merge(source == Source::kEarlierRun ? less_doubted(words, {}) : words)) return;
   for (const Grant& one : kept_.grants) {
     const std::uint32_t surely_before = one.at - std::min(one.at, kClockDoubt);
     std::uint32_t lifts = surely_before;

@@ -42,10 +42,13 @@ struct ClientDecisions {
   Revocations::List own;
   // Of the signing keys under which it heard the rest.
   std::optional<KeyGeneration> generation;
+  // Other hosts' revocations up to this stamp came under earlier keys, and so may be a thief's.
+  std::uint32_t doubted_until = 0;
   // The other hosts that it has ever met, by InstanceId::host.
   std::vector<std::uint32_t> hosts;
   std::vector<Unfinished> unfinished;
-  LH_FIELDS(setting, named, struck, grants, revocations, own, generation, hosts, unfinished)
+  LH_FIELDS(setting, named, struck, grants, revocations, own, generation, doubted_until, hosts,
+            unfinished)
 };
 
 // Decides whom one host admits to one service. It has no clock, disk or network: ClientKeeper gives
@@ -68,9 +71,9 @@ class ClientRecord {
   void set_mode(const Readers& clients);
   // `copied` is from NAME.revoked, which a backup or another host may have supplied.
   void restore(ClientDecisions stored, const Revocations::List& copied);
-  // A thief may have had the earlier keys, so under later ones other hosts' revocations get the
-  // least stamp that keeps them in force, which any `allow` outranks.
-  void set_generation(const KeyGeneration& generation);
+  // A thief may have had the earlier keys, so under later ones other hosts' revocations are
+  // stamped no later than now, and an `allow` outranks them.
+  void set_generation(const KeyGeneration& generation, WallTime now);
   // At a start NAME.revoked has the last word on those, so a copy from before the theft ends them.
   void drop_doubted_except(const Revocations::List& copied);
   // A key that has left the lists is revoked, and one that is new in the setting is allowed. A new
@@ -110,6 +113,7 @@ class ClientRecord {
 
  private:
   ClientKeys listed() const;
+  Revocations::List less_doubted(Revocations::List words, const Revocations::List& vouched) const;
   void say(const DhPublic& key, bool revoked, std::uint32_t least);
   void grant(const DhPublic& key, WallTime now);
   void strike();

@@ -15,7 +15,7 @@ constexpr DhPublic kBob{{2}};
 ClientRecord naming(const ClientKeys& named) {
   ClientRecord record;
   record.set_mode(ClientKeys());
-  record.set_generation({});
+  record.set_generation({}, kNow);
   record.follow({}, named, kNow);
   return record;
 }
@@ -35,7 +35,7 @@ TEST(ClientRecord, LaterKeysDropAThiefsRevocationsAndKeepItsOwn) {
   EXPECT_EQ(own.admitted(), ClientKeys());
 
   own = restarted(stored_form(own.decisions()));
-  own.set_generation({.number = 1});
+  own.set_generation({.number = 1}, kNow);
   EXPECT_EQ(own.admitted(), ClientKeys());
   EXPECT_TRUE(own.revocations().has(kBob));
   own.allow("alice", kAlice, kNow);
@@ -45,9 +45,10 @@ TEST(ClientRecord, LaterKeysDropAThiefsRevocationsAndKeepItsOwn) {
 TEST(ClientRecord, LaterKeysKeepASiblingsRevocationUntilAnOlderFileIsRestored) {
   ClientRecord own = naming({kBob});
   own.merge({Revocations().next_word(kAlice, true, 1000)});
-  own.set_generation({.number = 1});
+  own.set_generation({.number = 1}, kNow);
   const Revocations::List words = own.revocations().all();
   ClientRecord from_backup = naming({kAlice, kBob});
+  from_backup.merge({Revocations().next_word(kAlice, false, 500)});
   from_backup.merge(words);
   EXPECT_EQ(from_backup.admitted(), ClientKeys{kBob});
 
