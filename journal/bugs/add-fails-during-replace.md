@@ -8,4 +8,6 @@
 
 **Fix.** That function can now keep the connection.
 
+**Still open.** A model tester got "no daemon is running" from 1 of 368 commands during restarts. The new process removes the control socket a moment before it opens its own. Untried: open it under another name, and rename it.
+
 **Test.** `test_add_waits_for_a_replacement_to_end`.

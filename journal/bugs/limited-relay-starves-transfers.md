@@ -8,4 +8,6 @@
 
 **Fix.** The count goes on from tick to tick.
 
+**Not traced.** Afterwards another model tester measured 51, 66 and 138 kB/s, the first on shared cores. In the finder's run with relays at 150 to 500 kB/s, before the fix, 19 streams stood for up to 170 s with no reset. That was not run again.
+
 **Test.** `LinksTest.BulkHasItsShareBesideACrowdUnderALowLimit`.
