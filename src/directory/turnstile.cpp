@@ -5,17 +5,16 @@
 
 namespace lh {
 
-Turnstile::Turn::Turn(Turnstile& turnstile, bool urgent, Task begin)
+Turnstile::Turn::Turn(Turnstile& turnstile, Rank rank, Task begin)
     : turnstile_(turnstile),
-      line_(urgent ? turnstile.urgent_ : turnstile.waiting_),
       begin_(std::move(begin)),
-      place_(line_.insert(line_.end(), this)) {
+      place_(turnstile.waiting_.emplace(rank, this)) {
   turnstile_.admit_soon();
 }
 
 Turnstile::Turn::~Turn() {
   if (place_) {
-    line_.erase(*place_);
+    turnstile_.waiting_.erase(*place_);
   } else {
     turnstile_.leave();
   }
@@ -23,7 +22,7 @@ Turnstile::Turn::~Turn() {
 
 void Turnstile::leave() {
   --under_way_;
-  if (urgent_.empty() && waiting_.empty()) {
+  if (waiting_.empty()) {
     // Places that are not in use would let the next burst in all at once.
     places_ = std::min(places_ + 1, limits_.first + 2 * under_way_);
     return;
@@ -33,16 +32,17 @@ void Turnstile::leave() {
 }
 
 bool Turnstile::may_admit() const {
-  if (!urgent_.empty()) return under_way_ < std::max(places_, limits_.first);
-  return !waiting_.empty() && under_way_ < places_;
+  if (waiting_.empty()) return false;
+  const bool urgent = waiting_.begin()->first > Rank{0};
+  return under_way_ < (urgent ? std::max(places_, limits_.first) : places_);
 }
 
 void Turnstile::admit_soon() {
   if (!may_admit() || admit_.running()) return;
   admit_.start(0s, [this] {
     if (!may_admit()) return;
-    Turn& turn = *(urgent_.empty() ? waiting_ : urgent_).front();
-    turn.line_.pop_front();
+    Turn& turn = *waiting_.begin()->second;
+    waiting_.erase(waiting_.begin());
     turn.place_.reset();
     ++under_way_;
     ++begun_;

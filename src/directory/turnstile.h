@@ -1,6 +1,6 @@
 #pragma once
 
-#include <list>
+#include <map>
 
 #include "base/scheduler.h"
 
@@ -18,14 +18,21 @@ class Turnstile {
     std::size_t fewest = first;
   };
 
+  // Higher ranks go first, and equal ones in the order in which they came. All but 0 are urgent.
+  enum class Rank : std::uint8_t {};
+
   Turnstile(Scheduler& scheduler, Places limits, std::function<bool()> is_calm)
       : limits_(limits), is_calm_(std::move(is_calm)), admit_(scheduler) {}
+
+  class Turn;
+  using Line = std::multimap<Rank, Turn*, std::greater<>>;
 
   // A place in the queue, and then among those under way, until it is destroyed.
   class Turn {
    public:
-    // An urgent one goes ahead of all that are not.
-    Turn(Turnstile& turnstile, bool urgent, Task begin);
+    Turn(Turnstile& turnstile, Rank rank, Task begin);
+    Turn(Turnstile& turnstile, bool urgent, Task begin)
+        : Turn(turnstile, urgent ? Rank{1} : Rank{0}, std::move(begin)) {}
     Turn(const Turn&) = delete;
     Turn& operator=(const Turn&) = delete;
     ~Turn();
@@ -33,9 +40,8 @@ class Turnstile {
    private:
     friend class Turnstile;
     Turnstile& turnstile_;
-    std::list<Turn*>& line_;
     Task begin_;
-    std::optional<std::list<Turn*>::iterator> place_;
+    std::optional<Line::iterator> place_;
   };
 
   std::uint64_t begun() const { return begun_; }
@@ -50,8 +56,7 @@ class Turnstile {
   std::size_t places_ = limits_.first;
   std::size_t under_way_ = 0;
   std::uint64_t begun_ = 0;
-  std::list<Turn*> urgent_;
-  std::list<Turn*> waiting_;
+  Line waiting_;
   Timer admit_;
 };
 

@@ -29,6 +29,12 @@ constexpr Duration kUsualDial = 1s;
 // Its own, and one to each directory for the descriptor that lists it.
 constexpr std::size_t kCircuitsForNewPoint = 6;
 
+Turnstile::Rank rank_of(Point::Turn turn) {
+  if (turn == Point::Turn::kInUse) return Turnstile::Rank{3};
+  if (turn == Point::Turn::kVisited) return Turnstile::Rank{2};
+  return turn >= Point::Turn::kUrgent ? Turnstile::Rank{1} : Turnstile::Rank{0};
+}
+
 }  // namespace
 
 Point::Point(const PointContext& context, const NodeId& relay)
@@ -127,7 +133,7 @@ void Point::line_up() {
                         [this] { line_up(); });
   }
   timer_.stop();
-  place_.emplace(context_.pace.dials(), turn_ >= Turn::kUrgent, [this] { dial(); });
+  place_.emplace(context_.pace.dials(), rank_of(turn_), [this] { dial(); });
 }
 
 // A dial that is slow while the guard is calm waits for a relay further on, which must not be able

@@ -47,7 +47,16 @@ class Point {
   bool pressed() const { return desk_ && desk_->pressed(); }
 
   // A point that needs a circuit says so by `on_change`, and dials once it is given a turn.
-  enum class Turn : std::uint8_t { kNone, kWanted, kLeisurely, kUrgent, kStarting };
+  // The last two are for a service that was lately visited, and one that has open streams.
+  enum class Turn : std::uint8_t {
+    kNone,
+    kWanted,
+    kLeisurely,
+    kUrgent,
+    kStarting,
+    kVisited,
+    kInUse
+  };
   Turn turn() const { return turn_; }
   // It does nothing unless the point is waiting, and for a later turn than this.
   void give_turn(Turn turn, Duration spread = 0s);

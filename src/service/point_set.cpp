@@ -252,10 +252,18 @@ void PointSet::add(const NodeId& relay, Time ends) {
   point.on_introductions = [this, &point](std::size_t count) { weigh_load(count, point); };
 }
 
+// A session that has lost its path has only so long to resume through a point, which is less than
+// thousands of services take to get theirs back over a thin line.
+Point::Turn PointSet::prompt_turn() const {
+  if (has_streams()) return Point::Turn::kInUse;
+  if (ever_visited_ && !is_unvisited()) return Point::Turn::kVisited;
+  return start_ ? Point::Turn::kStarting : Point::Turn::kUrgent;
+}
+
 // One working point is enough for a quiet service, so only that one is urgent.
 void PointSet::give_turns() {
   using Turn = Point::Turn;
-  const Turn prompt = start_ ? Turn::kStarting : Turn::kUrgent;
+  const Turn prompt = prompt_turn();
   const bool all = listed_.empty() || popular();
   // Points that are listed already come first in the list, and need no new descriptor.
   bool hopeful = std::ranges::any_of(
@@ -265,11 +273,12 @@ void PointSet::give_turns() {
       std::ranges::any_of(retired_, &Entry::disclosed) ? 0s : context_.pace.spread();
   for (Entry& entry : points_) {
     if (entry.down()) continue;
-    entry.point.give_turn(all || !hopeful ? prompt : Turn::kLeisurely, spread);
+    const bool in_line = entry.point.turn() >= Turn::kUrgent;
+    entry.point.give_turn(all || !hopeful || in_line ? prompt : Turn::kLeisurely, spread);
     hopeful = hopeful || entry.point.hopeful();
   }
   for (Entry& entry : retired_)
-    entry.point.give_turn(all || frozen_ ? Turn::kUrgent : Turn::kLeisurely, spread);
+    entry.point.give_turn(all || frozen_ ? prompt : Turn::kLeisurely, spread);
 }
 
 void PointSet::announce(bool waited) {
@@ -306,7 +315,10 @@ bool PointSet::is_worth_gathering() const {
 void PointSet::weigh_load(std::size_t introductions, const Point& point) {
   const Time now = context_.scheduler.now();
   if (is_unvisited()) review_soon();
-  if (introductions > 0) visited_ = now;
+  if (introductions > 0) {
+    visited_ = now;
+    ever_visited_ = true;
+  }
   for (std::size_t i = 0; i < introductions; ++i) {
     arrivals_.count(now);
     popularity_.count(now);

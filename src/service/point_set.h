@@ -49,6 +49,8 @@ class PointSet {
   bool popular() const;
   // Either of the first two may have changed.
   Callback<> on_change;
+  // Whether any of the service's sessions has an open stream.
+  std::function<bool()> has_streams = [] { return false; };
 
  private:
   struct Entry {
@@ -73,6 +75,7 @@ class PointSet {
   void retire(Entries::iterator entry);
   void fill();
   void add(const NodeId& relay, Time ends);
+  Point::Turn prompt_turn() const;
   void give_turns();
   void announce(bool waited);
   bool is_worth_gathering() const;
@@ -95,6 +98,7 @@ class PointSet {
   Rate arrivals_{2s};
   Rate popularity_{30s};
   Time visited_ = context_.scheduler.now();
+  bool ever_visited_ = false;
   Time load_began_{};
   Time load_seen_{};
 

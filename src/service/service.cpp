@@ -69,6 +69,7 @@ Service::Service(HostCommons& commons, const Identity& identity, const ServiceCo
     if (found.announced) publisher_.note_found(found.period, found.revision);
   };
   points_.on_change = [this] { follow_points(); };
+  points_.has_streams = [this] { return sessions_.has_streams(); };
   sessions_.on_health = [this] { follow_health(); };
   sessions_.could_yield = [this] { return is_well_elsewhere(key(), membership_, commons_); };
   sessions_.guard = std::bind_front(&StreamGate::guard, &gate_);

@@ -88,6 +88,7 @@ class Sessions {
   // Begins the session if it was only expected, which happens at most once for each `expect`.
   HostTunnel* find(const wire::SessionId& id);
   std::size_t size() const { return sessions_.size(); }
+  bool has_streams() const { return sessions_.size() > idle_.size() + leaving_.size(); }
 
   // Closing sends each session's client elsewhere for new streams, and ends the session once its
   // streams have. One that a client has already confirmed to its application is still served.

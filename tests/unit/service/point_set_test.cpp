@@ -131,6 +131,36 @@ TEST_F(PointSetTest, ALargeHostMendsOnePointOfEachServiceFirst) {
   EXPECT_EQ(with(3), 500);
 }
 
+TEST_F(PointSetTest, ServicesWithStreamsAreMendedFirstAndThenThoseLatelyVisited) {
+  std::vector<FakeService*> idle(400);
+  std::vector<FakeService*> visited(40);
+  std::vector<FakeService*> in_use(20);
+  for (auto* group : {&idle, &visited, &in_use}) {
+    for (FakeService*& service : *group) service = &world_.add_service();
+  }
+  world_.clock.advance(40s);
+  for (FakeService* service : visited) world_.visit(*service, tally_, {});
+  for (FakeService* service : in_use) service->points.has_streams = [] { return true; };
+  world_.clock.advance(5s);
+  const auto mended = [](const std::vector<FakeService*>& group) {
+    return std::ranges::count_if(
+        group, [](const FakeService* it) { return it->points.working(it->points.listed()) > 0; });
+  };
+  const auto await = [&](const std::vector<FakeService*>& group) {
+    for (int i = 0; i < 3000 && mended(group) < std::ssize(group); ++i) world_.clock.advance(10ms);
+    EXPECT_EQ(mended(group), std::ssize(group));
+  };
+  world_.pace.is_calm = [] { return false; };
+  for (const NodeId& relay : world_.dialled) world_.cut(relay);
+  world_.clock.advance(kOneWay + 10ms);
+  ASSERT_EQ(mended(in_use), 0);
+  await(in_use);
+  EXPECT_LT(mended(visited), 20);
+  await(visited);
+  EXPECT_LT(mended(idle), 40);
+  await(idle);
+}
+
 TEST_F(PointSetTest, ALargeHostReplacesDeadPointsAtLeisureAndInOneRevision) {
   std::vector<FakeService*> quiet;
   quiet.reserve(500);
