@@ -49,6 +49,24 @@ void move_transport_files(const Path& from, const Path& to) {
   remove_all(from);
 }
 
+// A key that is lost or damaged gives another line, and users have only the last one.
+void note_line(const Path& file, const std::string& line) {
+  const std::string note = line + "\n";
+  try {
+    const auto last = read_file(file);
+    if (last && text_of(*last) == note) return;
+    if (last) {
+      log::warning(
+          "the bridge's line has changed since its last start: give its users the new one, or "
+          "restore its settings and all of {}",
+          file.parent_path().string());
+    }
+    replace_file(file, bytes_of(note));
+  } catch (const Error& error) {
+    log::warning("cannot keep track of the bridge's line: {}", error.what());
+  }
+}
+
 int run_bridge(const Arguments& arguments) {
   BridgeRelay::Options options{.network = NetworkFile::load(arguments["network"].path()),
                                .state = arguments["state"].path(),
@@ -86,6 +104,7 @@ int run_bridge(const Arguments& arguments) {
   const std::string line(
       trimmed(fmt::format("{} {} {} {} {}", offered->name, advertised.to_string(),
                           name_of(options.colour), to_text(bridge.id()), offered->arguments)));
+  note_line(options.state / "keys" / "line", line);
   daemon.print(line);
   answer_network_status(daemon.control(), bridge.roster());
   daemon.reload = [&](const DiskDone& done) {

@@ -37,6 +37,15 @@ def test_a_new_bridge_keeps_its_keys_from_other_users(bridge):
 def test_a_bridge_restored_from_its_keys_has_the_same_line(bridge):
     keep_only_keys(bridge.state)
     assert line_after_restart(bridge) == bridge.line
+    assert "line has changed" not in bridge.log.read_text()
+
+
+@pytest.mark.parametrize("lost", ["node.key", "transport/obfs4_state.json"])
+def test_a_bridge_restored_without_a_key_says_that_its_line_has_changed(bridge, lost):
+    keep_only_keys(bridge.state)
+    (bridge.state / "keys" / lost).unlink()
+    assert line_after_restart(bridge) != bridge.line
+    assert "line has changed" in bridge.log.read_text()
 
 
 def test_the_transport_folder_of_an_earlier_release_moves_into_the_keys(bridge):
