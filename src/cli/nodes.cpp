@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "authority/authority.h"
+#include "base/error.h"
 #include "base/log.h"
 #include "cli/commands.h"
 #include "config/bandwidth.h"
@@ -140,8 +141,8 @@ Relay::Options relay_options(const Arguments& arguments) {
 // Keeps one of a relay's addresses at what its name says, as for a home line with dynamic DNS.
 class NameFollower {
  public:
-  NameFollower(Loop& loop, HostName name, Relay& relay, Endpoint address)
-      : loop_(loop), name_(std::move(name)), relay_(relay), address_(address) {
+  NameFollower(Loop& loop, HostName name, Relay& relay, Endpoint address, bool listens)
+      : loop_(loop), name_(std::move(name)), relay_(relay), address_(address), listens_(listens) {
     wait();
   }
 
@@ -158,6 +159,14 @@ class NameFollower {
     std::erase_if(
         all, [&](const Endpoint& it) { return it.is_v4() != address_.is_v4() || is_wildcard(it); });
     if (all.empty() || std::ranges::count(all, address_) > 0) return;
+    try {
+      if (listens_) relay_.move_port(address_, all.front());
+    } catch (const Error& error) {
+      if (std::exchange(refused_, all.front()) != all.front())
+        log::warning("cannot follow {} yet: {}", name_.host, error.what());
+      return;
+    }
+    refused_.reset();
     log::info("{} has moved to {}", name_.host, all.front().to_string());
     relay_.move(std::exchange(address_, all.front()), all.front());
   }
@@ -166,6 +175,9 @@ class NameFollower {
   HostName name_;
   Relay& relay_;
   Endpoint address_;
+  // The name is also one of --listen.
+  bool listens_;
+  std::optional<Endpoint> refused_;
   std::optional<NameLookup> lookup_;
   Timer next_{loop_};
 };
@@ -190,7 +202,9 @@ int run_relay(const Arguments& arguments) {
   std::list<NameFollower> followers;
   for (std::size_t i = 0; const Setting& address : addresses_of_relay(arguments)) {
     if (const auto name = address.host_name()) {
-      followers.emplace_back(daemon.loop(), *name, relay, options.advertise[i]);
+      const bool listens = std::ranges::any_of(
+          arguments.all("listen"), [&](const Setting& it) { return it.text() == address.text(); });
+      followers.emplace_back(daemon.loop(), *name, relay, options.advertise[i], listens);
     }
     ++i;
   }

@@ -102,6 +102,14 @@ void Relay::set_quota(std::uint64_t quota) {
   open_within_quota();
 }
 
+void Relay::move_port(const Endpoint& from, const Endpoint& to) {
+  if (listening_ && std::ranges::count(open_ports_, to) == 0) {
+    links_.listen(to);
+    open_ports_.push_back(to);
+  }
+  std::ranges::replace(ports_, from, to);
+}
+
 RelayClass Relay::own_class() const {
   const RelayInfo* own = roster_->find(id_);
   return own != nullptr ? own->relay_class : RelayClass::kNone;
@@ -116,6 +124,7 @@ void Relay::open_within_quota() {
   if (std::exchange(listening_, !leaves) || leaves) return;
   try {
     for (const Endpoint& port : ports_) links_.listen(port);
+    open_ports_ = ports_;
   } catch (const Error& error) {
     // Another program may have taken a port meanwhile. The next count tries again.
     links_.set_dormant(true);

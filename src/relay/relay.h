@@ -52,6 +52,9 @@ class Relay {
   void set_limits(std::uint64_t bandwidth, std::uint64_t quota);
   // Advertises another address in place of one.
   void move(const Endpoint& from, const Endpoint& to) { check_in_.move(from, to); }
+  // Listens at another address. The former stays open, since rosters list it for a while yet.
+  // If it throws Error, nothing has changed.
+  void move_port(const Endpoint& from, const Endpoint& to);
 
  private:
   std::optional<Listing> listing_of(const NodeId& id) const;
@@ -65,7 +68,9 @@ class Relay {
 
   Loop& loop_;
   const Path state_;
-  const std::vector<Endpoint> ports_;
+  std::vector<Endpoint> ports_;
+  // Those, and any that it has moved from.
+  std::vector<Endpoint> open_ports_;
   const NodeKey key_;
   const NodeId id_;
   Random random_;

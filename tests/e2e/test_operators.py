@@ -24,12 +24,30 @@ def logs(daemon, words):
     eventually(lambda: words in daemon.log.read_text(), f"'{words}' in the log")
 
 
+def home_name(lab):
+    """A hosts file with one name, and the prefix under which a command goes by it."""
+    hosts = lab.folder("etc") / "hosts"
+    hosts.write_text("127.0.0.2 home.test\n")
+    script = f'mount --bind {hosts} /etc/hosts; exec "$@"'
+    return hosts, ["unshare", "-Urm", "sh", "-ec", script, "-"]
+
+
+def test_a_relay_listens_where_its_name_has_moved(lab):
+    network, port = lab.network(relays=12, authorities=1), lab.port()
+    hosts, own_hosts = home_name(lab)
+    flags = [f"--listen=home.test:{port}", "--network", network.file]
+    relay = lab.daemon("relay", *flags, prefix=own_hosts)
+    eventually(lambda: relay.status().get("id"))
+    for address in ("127.0.0.3", "127.0.0.2"):
+        hosts.write_text(f"{address} home.test\n")
+        logs(relay, f"has moved to {address}")
+        socket.create_connection((address, port)).close()
+
+
 def test_a_relay_at_home(lab):
     network = lab.network(relays=12, authorities=1)
     (authority,) = network.authorities()
-    hosts = lab.folder("etc") / "hosts"
-    hosts.write_text("127.0.0.2 home.test\n")
-    own_hosts = ["unshare", "-Urm", "sh", "-ec", f'mount --bind {hosts} /etc/hosts; exec "$@"', "-"]
+    hosts, own_hosts = home_name(lab)
     port, scrape = lab.port(), lab.port()
     flags = [f"--advertise=home.test:{port}", f"--metrics=127.0.0.1:{scrape}", "--quota=590GB"]
     flags += ["--contact= me at example ", "--network", network.file]
