@@ -192,6 +192,7 @@ void Publisher::meet(Period period, Volume& volume, const wire::Descriptor& riva
     volume.twin = false;
     return send(period, volume, wire::encode(rival));
   }
+  if (volume.bids == 0) volume.first_bid = context_.scheduler.now();
   // The first bid after a pause only learns what others have published meanwhile.
   if (own || ++volume.bids <= kPromptBids || (volume.bids - kPromptBids) % 2 == 0)
     return begin(period, volume);
@@ -266,10 +267,13 @@ Publisher::Status Publisher::status() const {
     status.acknowledged_by = volume.acknowledged->acknowledged_by;
   }
   if (!volume.publication) {
-    status.trouble = !volume.has_key             ? "there is no signing key for this period"
-                     : volume.bids > kPromptBids ? "another host is publishing with the same key"
-                                                 : "publishing is under way";
-    status.under_way = volume.has_key && volume.bids <= kPromptBids;
+    // Hosts that share an address outbid each other for a moment whenever they publish together.
+    const bool contested =
+        volume.bids > kPromptBids && context_.scheduler.now() > volume.first_bid + kLongestPublish;
+    status.trouble = !volume.has_key ? "there is no signing key for this period"
+                     : contested     ? "another host is publishing with the same key"
+                                     : "publishing is under way";
+    status.under_way = volume.has_key && !contested;
     return status;
   }
   if (volume.publication->acknowledgement()) status.acknowledged_by = volume.publication->holders();

@@ -91,6 +91,7 @@ class Publisher {
     bool twin = false;
     // Of the rivals outbid since a publication was last acknowledged.
     unsigned bids = 0;
+    Time first_bid{};
     bool has_key = true;
     bool queued = false;
     // While it waits for its moment to be published ahead.

@@ -328,6 +328,7 @@ Service& Host::install(StoredService found) {
   if (entry.service && entry.service->identity().terms() != found.identity->terms()) {
     entry.service->withdraw();
     entry.service.reset();
+    on_service_changed(name);
   }
   entry.clients->on_change = nullptr;
   entry.clients->configure(found, on_trial_);

@@ -90,4 +90,19 @@ std::vector<Secret> LoopCommons::loops() const {
   return loops_;
 }
 
+void LoopCommons::add_instance(const wire::InstanceId& id) {
+  const std::scoped_lock lock(mutex_);
+  instances_.insert(id);
+}
+
+void LoopCommons::remove_instance(const wire::InstanceId& id) {
+  const std::scoped_lock lock(mutex_);
+  instances_.erase(id);
+}
+
+bool LoopCommons::has_instance(const wire::InstanceId& id) const {
+  const std::scoped_lock lock(mutex_);
+  return instances_.contains(id);
+}
+
 }  // namespace lh

@@ -9,6 +9,7 @@
 #include "base/random.h"
 #include "crypto/secret.h"
 #include "runtime/loop.h"
+#include "wire/instance.h"
 
 namespace lh {
 
@@ -62,11 +63,17 @@ class LoopCommons {
   void add_loop(const Secret& id);
   std::vector<Secret> loops() const;
 
+  // The instances that the loops run now.
+  void add_instance(const wire::InstanceId& id);
+  void remove_instance(const wire::InstanceId& id);
+  bool has_instance(const wire::InstanceId& id) const;
+
  private:
   mutable std::mutex mutex_;
   std::map<std::string, std::weak_ptr<BackendRecord>> records_;
   std::size_t kept_ = 0;
   std::vector<Secret> loops_;
+  std::set<wire::InstanceId> instances_;
   std::optional<Secret> order_;
   std::uint32_t next_source_ = 0;
   std::set<std::uint32_t> sources_;

@@ -112,9 +112,8 @@ void Membership::note_absence(bool was_long) {
     sibling.entry.expires.reset();
   }
   // A sibling that shares cannot have taken its place.
-  const bool matters = any_of(siblings_, [this](const Sibling& sibling) {
-    return !share(sibling.priority, self_.priority);
-  });
+  const bool matters =
+      any_of(siblings_, [this](const Sibling& sibling) { return !shares_with(sibling); });
   if (role_ != Role::kStandingBy && (was_long || matters)) look();
 }
 
@@ -124,6 +123,7 @@ bool Membership::learn(const Instance& entry) {
   Sibling& sibling = at->second;
   if (added) {
     sibling.met = ++meetings_;
+    sibling.is_own_loop = is_own_loop(entry.id);
     note_host(entry.id);
     std::erase_if(dropped_runs_, [&](const Instance& run) { return run.id == entry.id; });
   }
@@ -348,8 +348,12 @@ void Membership::drop_expired(WallTime now) {
               }) > 0;
 }
 
+bool Membership::shares_with(const Sibling& sibling) const {
+  return sibling.is_own_loop || share(sibling.priority, self_.priority);
+}
+
 bool Membership::outranked_by(const Sibling& sibling) const {
-  return !share(sibling.priority, self_.priority) &&
+  return !shares_with(sibling) &&
          std::tie(sibling.priority, sibling.entry.id) > std::tie(self_.priority, self_.id);
 }
 
@@ -380,7 +384,7 @@ bool Membership::must_stand_in() const {
 // A knock stops whoever it outranks, so visitors must first be able to find this one.
 bool Membership::must_hold_back(const Sibling& sibling) const {
   if (role_ == Role::kStandingBy || listed_ || outranked_by(sibling)) return false;
-  return !share(sibling.priority, self_.priority) || !may_publish();
+  return !shares_with(sibling) || !may_publish();
 }
 
 bool Membership::owes(const Sibling& sibling) const {
@@ -408,7 +412,7 @@ void Membership::decide() {
   if (role_ == Role::kStandingBy) look();
   const auto may_be_serving = [this](const Sibling& sibling) {
     if (sibling.liveness == Liveness::kSilent || is_leaving(sibling.priority)) return false;
-    if (share(sibling.priority, self_.priority)) return must_hear(sibling);
+    if (shares_with(sibling)) return must_hear(sibling);
     return sibling.liveness == Liveness::kUnknown || sibling.asked < claimed_at_ || !listed_;
   };
   const bool is_clear = is_informed() && !any_of(siblings_, may_be_serving);
@@ -432,8 +436,7 @@ bool Membership::handed_over() const {
 // Before it publishes. One that it will displace must know of it, in case it then dies, and one
 // that it will share with may have more clients.
 bool Membership::must_hear(const Sibling& sibling) const {
-  return sibling.liveness == Liveness::kUnknown &&
-         (is_private() || !share(sibling.priority, self_.priority));
+  return sibling.liveness == Liveness::kUnknown && (is_private() || !shares_with(sibling));
 }
 
 bool Membership::may_publish() const {

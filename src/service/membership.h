@@ -42,6 +42,8 @@ class Membership {
     // host.
     std::uint64_t met = 0;
     bool has_twin = false;
+    // It is another loop of this process.
+    bool is_own_loop = false;
     // The last edition that it has answered, or was too busy for, and the last that it answered.
     Edition asked = 0;
     Edition confirmed = 0;
@@ -112,6 +114,8 @@ class Membership {
   bool wants_lookup() const { return !looked_; }
   // Whether that instance should be knocked at now.
   bool owes(const Sibling& sibling) const;
+  // Loops always do. They have one backend, though they learn of its health at different moments.
+  bool shares_with(const Sibling& sibling) const;
   bool outranked_by(const Sibling& sibling) const;
   // The best of those that it stands by for. Null if there is none.
   const Sibling* leader() const;
@@ -139,6 +143,8 @@ class Membership {
   DescriptorContents contents() const;
   // Whether `contents` has changed since the last call, in a way that no other instance publishes.
   [[nodiscard]] bool take_change();
+
+  std::function<bool(const InstanceId&)> is_own_loop = [](const InstanceId&) { return false; };
 
  private:
   using Held = wire::RevocationsHeld::State;

@@ -1,5 +1,6 @@
 #include "service/service.h"
 
+#include "base/disk_hold.h"
 #include "base/log.h"
 #include "directory/instances.h"
 #include "service/other_hosts.h"
@@ -61,6 +62,8 @@ Service::Service(HostCommons& commons, const Identity& identity, const ServiceCo
       network_(origin_, colour_of(identity.key())),
       points_(point_context(), most_points(config.clients)),
       publisher_(upkeep_.publishers, publishing()) {
+  loops().add_instance(instance());
+  membership_.is_own_loop = std::bind_front(&LoopCommons::has_instance, &loops());
   admitted_ = membership_.readers();
   sessions_.set_clients(admitted_);
   siblings_.on_change = [this] { follow_membership(); };
@@ -210,6 +213,11 @@ void Service::follow_membership() {
   check_reachable();
 }
 
+bool Service::is_replaced() const {
+  const Membership::Sibling* leader = membership_.leader();
+  return leader != nullptr && leader->entry.id.host == instance().host;
+}
+
 void Service::follow_role() {
   if (shut_) return update_descriptor();
   const Role role = membership_.role();
@@ -217,8 +225,11 @@ void Service::follow_role() {
     const Role before = std::exchange(role_, role);
     if (before != Role::kLooking) {
       close_seat_points();
-      log::warning("{}", serving() ? "taking over a service: no better host with its key answers"
-                                   : "giving up a service to another host that has the same key");
+      if (serving()) {
+        log::warning("taking over a service: no better host with its key answers");
+      } else if (!is_disk_held(origin_.loop()) || !is_replaced()) {
+        log::warning("giving up a service to another host that has the same key");
+      }
     } else if (!serving() && membership_.self().priority.preferred) {
       log::warning(
           "another host with the same key is serving a service, so this one stands by; --take-over "

@@ -64,6 +64,9 @@ class Service {
  public:
   Service(HostCommons& commons, const Identity& identity, const ServiceConfig& config,
           std::shared_ptr<ClientRecord> clients);
+  Service(const Service&) = delete;
+  Service& operator=(const Service&) = delete;
+  ~Service() { loops().remove_instance(instance()); }
 
   const ServiceKey& key() const { return identity_.key(); }
   const Identity& identity() const { return identity_; }
@@ -121,6 +124,7 @@ class Service {
 
  private:
   const std::optional<wire::Retirement>& retirement() const { return identity_.terms().retirement; }
+  LoopCommons& loops() const { return *commons_.sessions.servers.commons; }
   bool has_descriptor() const;
   void shut();
   Publisher::Options publishing();
@@ -131,6 +135,8 @@ class Service {
   void stay_alert();
   bool is_list_fresh();
   void follow_membership();
+  // It stands by for another run of its own host.
+  bool is_replaced() const;
   void follow_role();
   void follow_readers();
   void follow_points();

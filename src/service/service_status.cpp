@@ -56,9 +56,7 @@ Json Service::health() {
         in_hex(other->entry.id));
   }
   const Publisher::Status published = publisher_.status();
-  const Membership::Sibling* leader = membership_.leader();
-  const bool is_replaced = leader != nullptr && leader->entry.id.host == instance().host;
-  const bool waiting_its_turn = (is_replaced || !membership_.self().priority.preferred) &&
+  const bool waiting_its_turn = (is_replaced() || !membership_.self().priority.preferred) &&
                                 standing_by() && settled() && !cut_off_;
   if (!waiting_its_turn && (why || !(published.trouble.empty() || published.under_way))) {
     health["trouble"] = why.value_or(published.trouble);

@@ -1,7 +1,5 @@
 #include "service/sibling_check.h"
 
-#include "directory/instances.h"
-
 namespace lh {
 namespace {
 
@@ -19,7 +17,7 @@ constexpr Duration kLongestCheck = 20s;
 // Nothing is taken over from one that shares, so a single point's word that it is busy will do.
 // Asking them all would add to the load just when there is too much.
 bool takes_one_word(const Membership& membership, const InstanceId& id) {
-  return share(membership.siblings().at(id).priority, membership.self().priority);
+  return membership.shares_with(membership.siblings().at(id));
 }
 
 }  // namespace

@@ -39,7 +39,7 @@ constexpr std::size_t kMostKeys = 8;
 // It was too busy to answer. One that shares a public service loses nothing by that.
 bool may_lack_news(const Membership& membership, const Membership::Sibling& sibling) {
   return sibling.confirmed < sibling.asked &&
-         (membership.is_private() || !share(sibling.priority, membership.self().priority));
+         (membership.is_private() || !membership.shares_with(sibling));
 }
 
 }  // namespace
@@ -302,13 +302,26 @@ void Siblings::end_check(InstanceId id, const SiblingCheck::Outcome& outcome) {
     if (before == Liveness::kSilent) pace_.note_change();
   } else if (online()) {
     ++contact.silences;
+    const Membership::Sibling* leader = membership_.leader();
+    const bool was_leader = leader != nullptr && leader->entry.id == id;
     // One that has knocked meanwhile gets a second check.
     if (contact.heard < began || contact.silences > 1)
       membership_.note_silent(id, outcome.version, origin_.roster().now());
     if (before == Liveness::kAlive) pace_.note_change();
+    if (was_leader) check_next_leaders(id);
   }
   if (!membership_.siblings().contains(id)) contacts_.erase(id);
   review_soon();
+}
+
+// Only the leader is watched, and a host that is lost takes all its loops with it.
+void Siblings::check_next_leaders(const InstanceId& lost) {
+  for (const auto& [id, sibling] : membership_.siblings()) {
+    if (id == lost || sibling.liveness != Liveness::kAlive || !membership_.outranked_by(sibling))
+      continue;
+    contacts_.try_emplace(id);
+    check(id, Kind::kUrgent);
+  }
 }
 
 // The instance that is due for a check first, and when.

@@ -81,6 +81,7 @@ class Siblings {
   void end_lookup(bool learned);
   void check(const InstanceId& id, Kind kind);
   void end_check(InstanceId id, const SiblingCheck::Outcome& outcome);
+  void check_next_leaders(const InstanceId& lost);
   std::optional<std::pair<Time, InstanceId>> next_watch() const;
   void watch(bool hurried);
   void seek_original();

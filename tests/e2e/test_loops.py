@@ -6,6 +6,7 @@ import subprocess
 import pytest
 from harness import echo, eventually, read_exactly, run
 from harness.replicas import Replicas, service_of, serving, visit
+from harness.valves import Valve
 
 LOOPS = "--shared", "--loops=3"
 
@@ -66,6 +67,18 @@ def test_no_loop_serves_strangers_once_a_reload_has_made_the_service_private(lab
             echoes(stream)
 
 
+def test_no_loop_serves_once_a_reload_has_brought_later_keys(lab, network, client):
+    valve = Valve(lab)
+    host = lab.host_many(network, {"site": {80: lab.backend(echo)}}, *LOOPS, *valve.flags)
+    address = host.address_of("site")
+    all_serve(host)
+    many_streams(lab, client, address)
+    valve.hold()
+    run("service", "retire", "site", "--state", host.state)
+    assert host.ask("reload") == {"reloaded": True}
+    assert service_of(host)["sessions"] == 0
+
+
 def test_loops_dial_only_the_stored_guards_and_nobody_while_asleep(lab, network):
     host = lab.host(network, {80: lab.backend(echo)}, *LOOPS)
     relays = {relay.listen: bytes.fromhex(relay.id) for relay in network.nodes()}
@@ -84,6 +97,17 @@ def test_loops_dial_only_the_stored_guards_and_nobody_while_asleep(lab, network)
     assert all(peer in (host.state / "guards").read_bytes() for peer in links)
     run("sleep", "--state", host.state)
     assert peers() == []
+
+
+def test_loops_do_not_give_way_to_each_other_when_their_backend_stops(lab, network):
+    backend = lab.site({})
+    host = lab.host(network, {80: backend}, *LOOPS)
+    for _ in range(2):
+        for change, state in (backend.stop, "unwell"), (backend.start, "well"):
+            all_serve(host)
+            change()
+            eventually(lambda: {it["state"] for it in service_of(host)["instances"]} == {state})
+    assert "another host" not in host.log.read_text()
 
 
 def test_loops_need_shared(network, tmp_path):

@@ -37,6 +37,9 @@ struct SixteenHosts : testing::TestWithParam<bool> {
   }
 
   void run_for(Duration span) { cast.fabric.run_until(cast.fabric.now() + span); }
+  void start(Member& host) const {
+    launch<Host>(host, {.network = cast.network, .state = kState, .services = {config}});
+  }
   static Service& service(const Member* host) { return inside<Host>(*host).require("site"); }
   std::set<Revision> revisions() const {
     std::set<Revision> all;
@@ -71,8 +74,7 @@ struct SixteenHosts : testing::TestWithParam<bool> {
 };
 
 TEST_P(SixteenHosts, AllServeSoonAndThenStopOutbiddingEachOther) {
-  for (Member* host : hosts)
-    launch<Host>(*host, {.network = cast.network, .state = kState, .services = {config}});
+  for (Member* host : hosts) start(*host);
   const Duration to_serve = until_all([](Service& one) {
     return !one.trouble() && one.membership().siblings().size() == kMostInstances - 1;
   });
@@ -95,6 +97,48 @@ TEST_P(SixteenHosts, AllServeSoonAndThenStopOutbiddingEachOther) {
   run_for(1s);
   EXPECT_LE(until_all([](Service& one) { return !one.health().contains("trouble"); }), 30s);
   fmt::print("Revoked after {:.1f} s.\n", in_seconds(to_revoke));
+}
+
+// As when a host with eight loops is cut off.
+TEST_P(SixteenHosts, AStandbyTakesOverInTimeFromEightThatAreLostTogether) {
+  const std::vector<Member*> lost(hosts.begin(), hosts.begin() + 8);
+  for (Member* host : lost) start(*host);
+  run_for(20s);
+  hosts = {hosts.back()};
+  config.shared = false;
+  config.precedence = Precedence::kStandby;
+  start(*hosts.front());
+  run_for(40s);
+  ASSERT_TRUE(service(hosts.front()).standing_by());
+  for (const Member* host : lost) host->node.machine.cut();
+  EXPECT_LE(until_all([](Service& one) { return !one.trouble(); }) / 1s, 30);
+}
+
+TEST_P(SixteenHosts, NoneThatIsWellHasAMomentsTroubleAsOthersJoinAndPublish) {
+  const std::vector<Member*> all = std::exchange(hosts, {});
+  std::map<std::string, int> troubles;
+  const auto watch = [&](Duration span) {
+    for (; span > 0s; span -= 20ms) {
+      run_for(20ms);
+      for (const Member* host : hosts) {
+        const Acting acting(host->node);
+        const Json health = service(host).health();
+        if (service(host).has_been_reachable() && health.contains("trouble"))
+          ++troubles[health["trouble"]];
+      }
+    }
+  };
+  for (Member* host : std::span(all).first(4)) {
+    start(*hosts.emplace_back(host));
+    watch(hosts.size() == 1 ? 10s : 300ms);
+  }
+  watch(20s);
+  for (int round = 0; round < 3; ++round) {
+    for (Member* host : hosts)
+      host->process->defer([host] { service(host).publish([](const auto& /*done*/) {}); });
+    watch(20s);
+  }
+  EXPECT_EQ(troubles, decltype(troubles)());
 }
 
 INSTANTIATE_TEST_SUITE_P(PublicAndPrivate, SixteenHosts, testing::Bool());

@@ -1,0 +1,11 @@
+# A shared host was unhealthy for a moment, with no fault
+
+**Found by** a model tester.
+
+**How it showed.** In the simulation, four hosts that published together said "another host is publishing with the same key", for under a second.
+
+**Cause.** A host that has been outbid four times pauses, and any such pause was a trouble.
+
+**Fix.** Publishing counts as under way until the bidding has lasted 20 s.
+
+**Test.** `SixteenHosts.NoneThatIsWellHasAMomentsTroubleAsOthersJoinAndPublish`.
