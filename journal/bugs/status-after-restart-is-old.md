@@ -6,8 +6,8 @@
 
 **Cause.** The old process answers `restart` a step before the new one opens its control socket.
 
-**Fix.** The command waits, for up to 10 s, until `status` has the new process's id.
+**Fix.** The new process puts its control socket in place before it tells the old one to leave.
 
-**Not changed.** A program on the control socket must compare the two `pid`s itself, so the tester's script, which is one, can still fail. An old process with no streams ends at once, and would have to be kept alive to answer later.
+**What failed.** At first the command waited until `status` had the new process's id. That left out programs on the control socket.
 
-**Test.** `test_restart_returns_only_when_the_new_process_answers`.
+**Test.** `test_somebody_always_listens_and_after_a_restart_it_is_the_new_process`.

@@ -94,9 +94,9 @@ MetricsServer::Pages metrics_pages(const Daemon& daemon, const HostControl& cont
   return {[&daemon, is_named] { return host_metrics(daemon.status(), is_named); }, trouble};
 }
 
-Loan claim_state(const Arguments& arguments) {
+Loan claim_state(const Arguments& arguments, std::size_t services) {
   const Path state = arguments["state"].path();
-  if (arguments.flag("replace")) return borrow_folder(state);
+  if (arguments.flag("replace")) return borrow_folder(state, services);
   try {
     return {StateFolder::claim(state)};
   } catch (const FolderInUse& error) {
@@ -130,16 +130,16 @@ class Tenure {
       metrics_.emplace(daemon.loop(), *metrics_address, pages_);
     if (!loan_.lender) return;
     control.inherit(loan_.terms.at("added"));
-    replacement_.emplace(daemon.loop(), host, std::move(loan_.lender), loan_.terms);
-    replacement_->on_done = [&, this] {
-      daemon.take_place();
+    replacement_.emplace(daemon.loop(), host, loan_);
+    replacement_->on_succeeded = [&, this, access = read_access(arguments)] {
+      note_route(daemon.state(), access);
+      daemon.take_over();
       host.take_place();
       if (loan_.metrics) metrics_.emplace(daemon.loop(), std::move(loan_.metrics), pages_);
     };
-    replacement_->on_succeeded = [&daemon, access = read_access(arguments)] {
-      note_route(daemon.state(), access);
-    };
+    replacement_->on_lender_left = [&daemon] { daemon.say_ready(); };
     replacement_->on_failed = [&](const std::string& why) {
+      tell_starter(why);
       daemon.give_up("the running host was not replaced, and goes on: " + why);
     };
   }
@@ -157,7 +157,7 @@ class Tenure {
   Lender lender_;
 };
 
-int serve(const Arguments& arguments) {
+int serve(const Arguments& arguments) try {
   Host::Options options;
   AccessSettings settings = read_access(arguments);
   options.pin_third_hop = arguments.flag("pin-third-hop");
@@ -172,7 +172,7 @@ int serve(const Arguments& arguments) {
   options.network = NetworkFile::load(arguments["network"].path());
   const auto metrics_address = read_metrics_address(arguments);
 
-  Loan loan = claim_state(arguments);
+  Loan loan = claim_state(arguments, options.services.size());
   Daemon daemon(arguments, "host", std::move(loan.lock));
   if (!loan.lender) daemon.take_place();
   // A take-over that was asked for before has been done, and another host may have made one since.
@@ -222,6 +222,9 @@ int serve(const Arguments& arguments) {
   answer_network_status(daemon.control(), host.origin());
   answer_sleep(daemon, node);
   return daemon.run([&] { return node.host_status(); });
+} catch (const std::runtime_error& error) {
+  if (arguments.flag("replace")) tell_starter(error.what());
+  throw;
 }
 
 }  // namespace

@@ -1,7 +1,6 @@
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
-#include <thread>
 
 #include "base/error.h"
 #include "cli/commands.h"
@@ -32,20 +31,9 @@ int show_status(const Arguments& arguments) {
   return arguments.flag("check") && !status.value("healthy", false) ? 1 : 0;
 }
 
-// The old process answers `restart` just before the new one opens its control socket.
-void await_control_of(const Json& pid, const Path& state) {
-  const auto deadline = std::chrono::steady_clock::now() + kStatusPatience;
-  while (ask(state, {{"command", "status"}}, kStatusPatience).value("pid", Json()) != pid &&
-         std::chrono::steady_clock::now() < deadline) {
-    std::this_thread::sleep_for(20ms);
-  }
-}
-
 int restart(const Arguments& arguments, const Path& state, bool if_needed) {
   const Json request{{"command", "restart"}, {"if-needed", if_needed}};
-  const Json answer = ask(state, request, kRestartPatience);
-  if (answer.contains("restarted")) await_control_of(answer["pid"], state);
-  return print_answer(arguments, answer);
+  return print_answer(arguments, ask(state, request, kRestartPatience));
 }
 
 }  // namespace

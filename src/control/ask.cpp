@@ -47,6 +47,8 @@ void Question::write() {
 void Question::read() {
   ByteArray<16384> block{};
   const int channel = descriptor_of(*socket_);
+  // A Unix socket is reset by a close that leaves bytes unread. A peek would use that error up.
+  const bool is_reset = lh::was_cut(*socket_);
   // It is readable, and a read would drop the descriptor.
   if (received_.empty() && is_descriptor_next(channel)) {
     enclosed_.emplace_back(receive_descriptor(channel));
@@ -62,6 +64,7 @@ void Question::read() {
   }
   if (got.status == Transfer::kWouldBlock) return socket_->when_readable([this] { read(); });
   cut_ = true;
+  unread_ = is_reset || !unsent_.empty();
   fail("failed", "the daemon in {} stopped before it answered");
 }
 
@@ -95,7 +98,8 @@ Json ask(SystemLoop& loop, std::optional<Question>& asked, const Path& state, co
          Duration patience) {
   for (const Time deadline = loop.now() + patience;; std::this_thread::sleep_for(kRetryGap)) {
     Json answer = asked.emplace(loop, state, request, patience).await(loop);
-    if (answer.value("error", "") != kBeingReplaced || loop.now() >= deadline) return answer;
+    const bool passing = answer.value("error", "") == kBeingReplaced || asked->was_unread();
+    if (!passing || loop.now() >= deadline) return answer;
   }
 }
 

@@ -21,6 +21,8 @@ class Question {
   void when_hung_up(Task task) { socket_->when_broken(std::move(task)); }
   // Whether the daemon went before it had answered.
   bool was_cut() const { return cut_; }
+  // And before it had read the request, which is therefore safe to repeat.
+  bool was_unread() const { return unread_; }
   // See Reply::enclose.
   std::vector<FileDescriptor> take_enclosed() { return std::move(enclosed_); }
   // After an answer: the connection, to outlast this and its loop.
@@ -38,6 +40,7 @@ class Question {
   std::string received_;
   std::vector<FileDescriptor> enclosed_;
   bool cut_ = false;
+  bool unread_ = false;
   Timer deadline_;
 };
 

@@ -235,9 +235,9 @@ void Reply::on_hangup(Task task) const {
   }
 }
 
-ControlServer::ControlServer(Loop& loop) : loop_(loop) {}
+ControlServer::ControlServer(SystemLoop& loop) : loop_(loop) {}
 
-ControlServer::ControlServer(Loop& loop, const Path& socket) : loop_(loop) { listen(socket); }
+ControlServer::ControlServer(SystemLoop& loop, const Path& socket) : loop_(loop) { listen(socket); }
 
 ControlServer::~ControlServer() = default;
 
@@ -245,7 +245,11 @@ void ControlServer::listen(const Path& socket) {
   // Its folder is locked, so whatever is there is left over, perhaps from a backup or another user.
   std::error_code ignored;
   std::filesystem::remove(socket, ignored);
-  listener_.emplace(loop_, socket, [this](auto accepted) { accept(std::move(accepted)); });
+  listener_ = loop_.listen(socket, std::bind_front(&ControlServer::accept, this));
+}
+
+void ControlServer::take_over(const Path& socket) {
+  listener_ = take_over_path(loop_, socket, std::bind_front(&ControlServer::accept, this));
 }
 
 void ControlServer::allow_only(std::vector<std::string> commands, const Json& refusal) {

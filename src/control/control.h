@@ -3,7 +3,7 @@
 #include <map>
 
 #include "base/json.h"
-#include "runtime/loop.h"
+#include "runtime/system_loop.h"
 
 // The control socket. A request is one line of JSON, {"command": NAME, ...}, and gets one line in
 // answer. One with an "id" gets that back, and holds up no later request; one without is answered
@@ -45,12 +45,14 @@ class ControlServer {
   // `request` is an object. If the handler throws, the asker gets that as a failure.
   using Handler = std::function<void(const Json& request, const Reply& reply)>;
 
-  explicit ControlServer(Loop& loop);
-  ControlServer(Loop& loop, const Path& socket);
+  explicit ControlServer(SystemLoop& loop);
+  ControlServer(SystemLoop& loop, const Path& socket);
   ~ControlServer();
 
   // Takes connections there, in place of whatever is there. Throws Error.
   void listen(const Path& socket);
+  // The same in place of a running daemon's socket, with no moment at which nobody listens.
+  void take_over(const Path& socket);
   // Until `allow_all`, any other command gets that answer.
   void allow_only(std::vector<std::string> commands, const Json& refusal);
   void allow_all();
@@ -77,10 +79,10 @@ class ControlServer {
     Handler handler;
   };
 
-  Loop& loop_;
+  SystemLoop& loop_;
   std::map<std::string, Known> handlers_;
   std::map<const ControlConnection*, std::shared_ptr<ControlConnection>> connections_;
-  std::optional<Listener> listener_;
+  std::unique_ptr<Listener::Port> listener_;
   std::vector<std::string> allowed_;
   std::unique_ptr<Json> refusal_;
 };

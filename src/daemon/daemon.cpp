@@ -2,8 +2,6 @@
 
 #include <malloc.h>
 #include <sys/resource.h>
-#include <sys/socket.h>
-#include <sys/un.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -50,19 +48,6 @@ std::string without_times(const std::string& trouble) {
   return std::regex_replace(trouble, kTime, "");
 }
 
-// See sd_notify(3). A name that begins with @ is an abstract socket's.
-void tell_service_manager(std::string_view news) {
-  const char* name = secure_getenv("NOTIFY_SOCKET");
-  if (name == nullptr) return;
-  sockaddr_un address{.sun_family = AF_UNIX};
-  const std::size_t size = std::string_view(name).copy(address.sun_path, sizeof address.sun_path);
-  if (address.sun_path[0] == '@') address.sun_path[0] = 0;
-  const int descriptor = socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0);
-  sendto(descriptor, news.data(), news.size(), MSG_DONTWAIT,
-         reinterpret_cast<const sockaddr*>(&address), offsetof(sockaddr_un, sun_path) + size);
-  close(descriptor);
-}
-
 }  // namespace
 
 Daemon::Daemon(const Arguments& arguments, std::string role)
@@ -91,11 +76,15 @@ Daemon::~Daemon() { log::divert(nullptr); }
 void Daemon::take_place() {
   control_.listen(control_socket(state_.path()));
   in_place_ = true;
-  if (role_status_) tell_service_manager("READY=1");
+}
+
+void Daemon::take_over() {
+  control_.take_over(control_socket(state_.path()));
+  in_place_ = true;
 }
 
 void Daemon::give_way_to(int pid) {
-  tell_service_manager(fmt::format("MAINPID={}", pid));
+  manager_.tell(fmt::format("MAINPID={}", pid));
   in_place_ = false;
   state_.unlock();
   begin_draining();
@@ -159,7 +148,7 @@ int Daemon::run(const std::function<Json()>& status) {
   warn_of_open_keys(state_.path());
   log::info("Lanternhouse {} {} started", LH_VERSION, role_);
   // Its ports are open. Health must not hold up a boot, since it rests on other machines.
-  if (in_place_) tell_service_manager("READY=1");
+  if (in_place_) say_ready();
   try {
     loop_.run();
   } catch (...) {
@@ -249,7 +238,7 @@ void Daemon::announce_changes(const Json& now) {
 }
 
 void Daemon::stop() {
-  if (in_place_) tell_service_manager("STOPPING=1");
+  if (in_place_) manager_.tell("STOPPING=1");
   if (!drain || is_asleep() || ++stop_signals_ > 2) return loop_.stop();
   stop_signals_ == 1 ? begin_draining() : drain(true, [this] { loop_.stop(); });
 }

@@ -8,6 +8,7 @@
 #include "control/control.h"
 #include "daemon/disk_probe.h"
 #include "daemon/line_writer.h"
+#include "daemon/service_manager.h"
 #include "runtime/state_folder.h"
 #include "runtime/system_loop.h"
 
@@ -24,7 +25,7 @@ class Daemon {
  public:
   Daemon(const Arguments& arguments, std::string role);
   // With a lock that it may share with the daemon that it replaces. It takes no requests, and tells
-  // the service manager nothing, until `take_place`.
+  // the service manager nothing, until `take_place` or `take_over`.
   Daemon(const Arguments& arguments, std::string role, std::optional<FolderLock> lock);
   ~Daemon();
 
@@ -34,8 +35,11 @@ class Daemon {
 
   int lock() const { return state_.lock().descriptor(); }
 
-  // Opens the control socket. Throws Error.
+  // Opens the control socket, before `run`. Throws Error.
   void take_place();
+  // The same while it runs, in place of the daemon that it replaces.
+  void take_over();
+  void say_ready() { manager_.tell("READY=1"); }
   // Lets go of the state folder, and drains. That process is the service manager's daemon now.
   void give_way_to(int pid);
   // Drains as on SIGTERM, and then `run` throws Error.
@@ -97,6 +101,7 @@ class Daemon {
   LineWriter output_;
   LineWriter log_;
   SystemLoop loop_;
+  ServiceManager manager_{loop_};
   StateFolder state_;
   ControlServer control_;
   std::optional<DiskProbe> disk_;

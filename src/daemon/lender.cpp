@@ -7,11 +7,12 @@
 #include "base/error.h"
 #include "base/log.h"
 #include "control/answer.h"
+#include "daemon/replacement.h"
 
 namespace lh {
 namespace {
 
-// For the new process to open its control socket, and for requests that are on their way here.
+// For requests that are on their way here.
 constexpr Duration kLastRequests = 1s;
 
 bool leads_to(const Path& path, int open_folder) {
@@ -21,13 +22,29 @@ bool leads_to(const Path& path, int open_folder) {
          named.st_dev == held.st_dev && named.st_ino == held.st_ino;
 }
 
+// Zero if there is none.
+ino_t control_file_in(int open_folder) {
+  struct stat facts {};
+  return fstatat(open_folder, control_socket({}).c_str(), &facts, 0) == 0 ? facts.st_ino : 0;
+}
+
+std::string last_words_on(Socket& socket) {
+  ByteArray<4096> block{};
+  const Transfer got = socket.read(block);
+  if (got.size > 0) return std::string(text_of(ByteSpan(block).first(got.size)));
+  return fmt::format("it gave no reason, as when it is killed or frozen for {} s; see their log",
+                     kLongestFreeze / 1s);
+}
+
 }  // namespace
 
 Lender::Lender(Daemon& daemon, Role role) : daemon_(daemon), role_(std::move(role)) {
   ControlServer& control = daemon.control();
   control.handle("replace", {"pid"}, std::bind_front(&Lender::lend, this));
-  control.handle("leave", {},
-                 [this](const Json& /*request*/, const Reply& reply) { leave(reply); });
+  control.handle("leave", {}, [this](const Json& /*request*/, const Reply& reply) {
+    leave();
+    reply.send({{"leaving", true}});
+  });
   control.handle("restart", {"if-needed"}, std::bind_front(&Lender::restart, this));
 }
 
@@ -37,6 +54,7 @@ void Lender::refuse_changes(const std::string& why) {
 
 void Lender::lend(const Json& request, const Reply& reply) {
   borrower_ = request.at("pid").get<int>();
+  control_file_ = control_file_in(daemon_.lock());
   log::info("process {} is starting in this host's place", *borrower_);
   refuse_changes(fmt::format("process {} is starting in this host's place", *borrower_));
   // What it has begun to write is on the disk before the other reads it.
@@ -52,6 +70,8 @@ void Lender::lend(const Json& request, const Reply& reply) {
 }
 
 void Lender::take_back() {
+  // This one was frozen, and its `leave` is unread. The folder may have a third owner by now.
+  if (control_file_in(daemon_.lock()) != control_file_) return leave();
   log::warning("process {} ended before it took this host's place, so this one goes on",
                *borrower_);
   loan_.renew();
@@ -60,7 +80,7 @@ void Lender::take_back() {
   daemon_.control().allow_all();
 }
 
-void Lender::leave(const Reply& reply) {
+void Lender::leave() {
   if (!borrower_) throw UsageError("no process is starting in this host's place");
   const int pid = *std::exchange(borrower_, std::nullopt);
   loan_.renew();
@@ -69,7 +89,7 @@ void Lender::leave(const Reply& reply) {
   last_requests_.start(kLastRequests, [this] { daemon_.control().close(); });
   on_replaced();
   daemon_.give_way_to(pid);
-  reply.send({{"leaving", true}});
+  start_limit_.stop();
   started_.reset();
   if (restarting_) restarting_->send({{"restarted", true}, {"pid", pid}});
 }
@@ -89,13 +109,27 @@ void Lender::restart(const Json& request, const Reply& reply) {
                     "the host, move the folder there, and start it",
                     state.string()));
   }
-  started_ = daemon_.loop().adopt(program_.start_again("--replace", "--forget-route").release());
+  auto [process, socket] = program_.start_again("--replace", "--forget-route");
+  started_ = daemon_.loop().adopt(socket.release());
   restarting_ = reply;
-  started_->when_broken([this] {
-    std::exchange(restarting_, std::nullopt)
-        ->fail("failed", "the new process did not start, and the old one goes on; see their log");
-    started_.reset();
+  started_->when_broken([this] { fail_restart(last_words_on(*started_)); });
+  limit_start(process);
+}
+
+void Lender::limit_start(const Process& process) {
+  start_limit_.start(kLongestFreeze, [this, process] {
+    if (borrower_) return limit_start(process);
+    process.signal(SIGKILL);
+    fail_restart(fmt::format("it had not asked for the state folder after {} s, and was killed",
+                             kLongestFreeze / 1s));
   });
+}
+
+void Lender::fail_restart(const std::string& why) {
+  std::exchange(restarting_, std::nullopt)
+      ->fail("failed", "the new process did not start, and the old one goes on: " + why);
+  start_limit_.stop();
+  started_.reset();
 }
 
 }  // namespace lh

@@ -28,8 +28,10 @@ class Lender {
  private:
   void lend(const Json& request, const Reply& reply);
   void take_back();
-  void leave(const Reply& reply);
+  void leave();
   void restart(const Json& request, const Reply& reply);
+  void limit_start(const Process& process);
+  void fail_restart(const std::string& why);
   void refuse_changes(const std::string& why);
 
   Daemon& daemon_;
@@ -37,9 +39,13 @@ class Lender {
   OwnProgram program_;
   // The process that has the folder on loan.
   std::optional<int> borrower_;
+  // This host's control socket, as a file. The borrower's takes its place when that has succeeded.
+  ino_t control_file_ = 0;
   // A `restart` under way, and a socket that ends when the process that it started does.
   std::optional<Reply> restarting_;
   std::unique_ptr<Socket> started_;
+  // For that process to ask for the folder. From then on it has limits of its own.
+  Timer start_limit_{daemon_.loop()};
   Timer last_requests_{daemon_.loop()};
   Lifetime loan_;
 };

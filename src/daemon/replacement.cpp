@@ -19,6 +19,8 @@ constexpr Duration kRetryGap = 50ms;
 constexpr Duration kLongestAnswer = 30s;
 // For a process that has the lock to open its control socket, or for another replacement to end.
 constexpr Duration kLongestTurn = 120s;
+// To read a service's keys, or to make them.
+constexpr Duration kStartForEach = 50ms;
 constexpr Duration kLookGap = 20ms;
 // For one more service to catch up.
 constexpr Duration kLongestStandstill = 30s;
@@ -39,18 +41,21 @@ std::optional<std::string> shortfall(const Json& before, const Json& now) {
 
 }  // namespace
 
-Loan borrow_folder(const Path& state) {
+Loan borrow_folder(const Path& state, std::size_t services) {
   SystemLoop loop;
   const Time deadline = loop.now() + kLongestTurn;
   for (bool told = false;; std::this_thread::sleep_for(kRetryGap)) {
     if (auto lock = FolderLock::try_to_take(state)) return {std::move(*lock)};
+    auto watchdog = std::make_unique<Watchdog>(kLongestStart);
     Question question(loop, state, {{"command", "replace"}, {"pid", getpid()}}, kLongestAnswer);
     Json answer = question.await(loop);
     std::vector<FileDescriptor> enclosed = question.take_enclosed();
     const std::string error = answer.value("error", "");
     if (error.empty() && enclosed.size() == 2 && enclosed[0]) {
+      const auto count = static_cast<int>(services + answer.at("added").size());
+      watchdog->feed(kLongestStart + kStartForEach * count);
       return {FolderLock(std::move(enclosed[0])), question.take_connection(),
-              std::move(enclosed[1]), std::move(answer)};
+              std::move(enclosed[1]), std::move(answer), std::move(watchdog)};
     }
     const std::string why = answer.value("message", "it lent no lock");
     const bool passing = error == "not_running" || error == kBeingReplaced || question.was_cut();
@@ -71,19 +76,26 @@ Json standing_of(Host& host) {
   return services;
 }
 
-Replacement::Replacement(SystemLoop& loop, Host& host, FileDescriptor lender, const Json& terms)
+Replacement::Replacement(SystemLoop& loop, Host& host, Loan& loan)
     : loop_(loop),
       host_(host),
-      lender_(loop.adopt(lender.release())),
-      lenders_pid_(terms.value("pid", 0)),
-      lenders_drain_(terms.value("drain_ms", std::int64_t{0}) * 1ms) {
-  for (const Json& service : terms.at("services")) {
+      lender_(loop.adopt(loan.lender.release())),
+      watchdog_(std::move(loan.watchdog)),
+      lenders_pid_(loan.terms.value("pid", 0)),
+      lenders_drain_(loan.terms.value("drain_ms", std::int64_t{0}) * 1ms) {
+  for (const Json& service : loan.terms.at("services")) {
     before_.emplace(service.at("address"), service);
     if (Service* own = host.find(service.at("name")))
       own->sessions().take_word(service.value("passed", std::vector<std::string>()), predecessor_);
   }
   lender_->when_readable([this] { read(); });
   next_look_.start(0s, [this] { look(); });
+  keep_alive();
+}
+
+void Replacement::keep_alive() {
+  watchdog_->feed(kLongestFreeze);
+  next_feed_.start(1s, [this] { keep_alive(); });
 }
 
 void Replacement::look() {
@@ -112,12 +124,16 @@ void Replacement::look() {
 }
 
 bool Replacement::commit() {
+  if (!watchdog_) return true;
   try {
     on_succeeded();
   } catch (const Error& error) {
     on_failed(error.what());
     return false;
   }
+  next_feed_.stop();
+  watchdog_.reset();
+  allow_for_drain();
   return true;
 }
 
@@ -129,9 +145,14 @@ void Replacement::read() {
   }
   next_look_.stop();
   if (!commit()) return;
+  allow_for_drain();
+  on_lender_left();
+}
+
+void Replacement::allow_for_drain() {
+  if (!predecessor_) return;
   predecessor_->opens_streams_until = loop_.now() + kLastStreams;
   await_exit(loop_.now() + lenders_drain_);
-  on_done();
 }
 
 void Replacement::await_exit(Time latest) {

@@ -1,5 +1,6 @@
 #include "runtime/own_program.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/auxv.h>
 #include <sys/socket.h>
@@ -16,6 +17,9 @@
 
 namespace lh {
 namespace {
+
+// The new process's standard input. No shell or supervisor gives it one of this type.
+constexpr int kStarterSocket = SOCK_SEQPACKET;
 
 // As it was given, so that a link which is later pointed at another release is followed there.
 Path path_started() {
@@ -44,7 +48,8 @@ std::pair<dev_t, ino_t> OwnProgram::identity() const {
   return {facts.st_dev, facts.st_ino};
 }
 
-FileDescriptor OwnProgram::start_again(const std::string& flag, const std::string& spent) const {
+OwnProgram::Started OwnProgram::start_again(const std::string& flag,
+                                            const std::string& spent) const {
   std::vector<std::string> words = own_arguments();
   std::erase_if(words,
                 [&](const std::string& word) { return word.substr(0, word.find('=')) == spent; });
@@ -59,24 +64,39 @@ FileDescriptor OwnProgram::start_again(const std::string& flag, const std::strin
   };
   std::array<int, 2> ends{};
   if (access(path_.c_str(), X_OK) != 0) fail();
-  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0, ends.data()) != 0) fail();
+  if (socketpair(AF_UNIX, kStarterSocket | SOCK_CLOEXEC | SOCK_NONBLOCK, 0, ends.data()) != 0)
+    fail();
   FileDescriptor ours(ends[0]);
   const FileDescriptor theirs(ends[1]);
+  if (pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK) != 0) fail();
+  const FileDescriptor id_out(ends[0]);
+  const FileDescriptor id_in(ends[1]);
   sigset_t none;
   sigemptyset(&none);
 
   // Other threads may hold locks, so the copies make only system calls.
   const pid_t between = fork();
   if (between == 0) {
-    if (_Fork() == 0 && dup2(theirs.get(), STDIN_FILENO) == STDIN_FILENO) {
+    const pid_t last = _Fork();
+    if (last == 0 && dup2(theirs.get(), STDIN_FILENO) == STDIN_FILENO) {
       pthread_sigmask(SIG_SETMASK, &none, nullptr);
       execv(path_.c_str(), argv.data());
     }
+    if (last > 0) std::ignore = write(id_in.get(), &last, sizeof last);
     _exit(0);
   }
   if (between < 0) fail();
   waitpid(between, nullptr, 0);
-  return ours;
+  pid_t pid = 0;
+  std::ignore = read(id_out.get(), &pid, sizeof pid);
+  return {Process::with_id(pid), std::move(ours)};
+}
+
+void tell_starter(std::string_view why) {
+  int type = 0;
+  socklen_t size = sizeof type;
+  if (getsockopt(STDIN_FILENO, SOL_SOCKET, SO_TYPE, &type, &size) == 0 && type == kStarterSocket)
+    send(STDIN_FILENO, why.data(), why.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
 }
 
 }  // namespace lh

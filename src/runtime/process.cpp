@@ -36,6 +36,8 @@ std::optional<std::string> birth_of(int pid) {
 
 }  // namespace
 
+Process Process::with_id(int pid) { return {pid, birth_of(pid).value_or("")}; }
+
 Process Process::spawn_self(std::vector<std::string> arguments, const Path& log) {
   arguments.insert(arguments.begin(), std::filesystem::read_symlink("/proc/self/exe"));
   std::vector<char*> argv;
@@ -58,16 +60,15 @@ Process Process::spawn_self(std::vector<std::string> arguments, const Path& log)
   posix_spawnattr_setsigmask(&attributes, &none);
   posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGMASK);
 
-  Process process;
-  const int code = posix_spawn(&process.pid, argv[0], &files, &attributes, argv.data(), environ);
+  pid_t pid = 0;
+  const int code = posix_spawn(&pid, argv[0], &files, &attributes, argv.data(), environ);
   posix_spawnattr_destroy(&attributes);
   posix_spawn_file_actions_destroy(&files);
   if (code != 0) {
     throw Error(fmt::format("cannot start a process with the log {}: {}", log.string(),
                             std::generic_category().message(code)));
   }
-  process.birth = birth_of(process.pid).value_or("");
-  return process;
+  return with_id(pid);
 }
 
 bool Process::alive() const { return pid > 0 && birth_of(pid) == birth; }

@@ -13,6 +13,7 @@ struct Process {
   std::string birth;
   LH_FIELDS(pid, birth)
 
+  static Process with_id(int pid);
   // Runs this program again, in a session of its own, with all its output appended to `log`.
   static Process spawn_self(std::vector<std::string> arguments, const Path& log);
 

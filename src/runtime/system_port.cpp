@@ -72,6 +72,12 @@ class SystemPort final : public HeldPort {
     accepted_ = std::move(accepted);
     wait();
   }
+  SystemPort(SystemLoop& loop, Path taken, Listener::Accepted accepted)
+      : loop_(loop), path_(std::move(taken)) {
+    accepted_ = std::move(accepted);
+    replace_socket_file();
+    wait();
+  }
   // Another process may have put its own socket there since.
   ~SystemPort() override {
     if (!listening_) {
@@ -97,8 +103,9 @@ class SystemPort final : public HeldPort {
 
   void listen_again() override {
     if (listening_) return;
+    if (inode_at(path_) != 0 && !is_dead_socket(path_))
+      fail_to_listen(path_, std::make_error_code(std::errc::address_in_use));
     path_.empty() ? reopen_port() : replace_socket_file();
-    inode_ = inode_at(path_);
     listening_ = true;
     wait();
   }
@@ -119,16 +126,13 @@ class SystemPort final : public HeldPort {
 
   // By renaming, so that the name is never free. Tools such as ss go on showing the draft's.
   void replace_socket_file() {
-    std::error_code ignored;
-    if (exists(symlink_status(path_, ignored)) && !is_dead_socket(path_)) {
-      fail_to_listen(path_, std::make_error_code(std::errc::address_in_use));
-    }
     constexpr std::size_t kLongestStem = 64;  // So that the draft's name fits in an address.
     const std::string stem = path_.filename().string().substr(0, kLongestStem);
     const Path draft =
         path_.parent_path() / fmt::format("{}.{:08x}", stem, Random()() & UINT32_MAX);
     watch_.emplace(loop_, socket(AF_UNIX, kSocketType, 0));
     if (bind_and_listen(watch_->descriptor(), draft) && rename(draft.c_str(), path_.c_str()) == 0) {
+      inode_ = inode_at(path_);
       return;
     }
     const std::error_code cause = last_error();
@@ -177,6 +181,11 @@ std::unique_ptr<Listener::Port> SystemLoop::listen(const SocketAddress& address,
 std::unique_ptr<HeldPort> hold_port(SystemLoop& loop, const SocketAddress& address,
                                     Listener::Accepted accepted) {
   return listen_on(loop, open_for(address), address, std::move(accepted));
+}
+
+std::unique_ptr<HeldPort> take_over_path(SystemLoop& loop, const Path& path,
+                                         Listener::Accepted accepted) {
+  return std::make_unique<SystemPort>(loop, path, std::move(accepted));
 }
 
 std::unique_ptr<HeldPort> adopt_port(SystemLoop& loop, int listening, Listener::Accepted accepted) {

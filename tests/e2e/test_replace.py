@@ -327,16 +327,84 @@ def test_add_waits_for_a_replacement_to_end(site, old, stuck):
         assert adding.result().stdout.startswith("late ")
 
 
-def test_restart_returns_only_when_the_new_process_answers(lab):
+def request(host, command):
+    with host.control() as control:
+        control.sendall(json.dumps({"command": command}).encode() + b"\n")
+        return json.loads(control.makefile().readline())
+
+
+def test_somebody_always_listens_and_after_a_restart_it_is_the_new_process(lab, network):
+    unit = Unit(lab, network)
+    assert unit.first.address
+    with ThreadPoolExecutor() as pool:
+        for _ in range(5):
+            asking = pool.submit(lambda: [request(unit.first, it) for it in ("restart", "status")])
+            while not asking.done():
+                assert (unit.first.state / "control.sock").exists()
+            restarted, status = asking.result()
+            unit.expect_restart(restarted)
+            assert status["pid"] == unit.pid
+    assert "giving up a service" not in unit.first.log.read_text()
+
+
+@pytest.mark.parametrize("read", [False, True])
+def test_a_command_is_repeated_only_if_the_process_that_left_had_not_read_it(lab, read):
     state = lab.folder("state")
-    answers = [{"restarted": True, "pid": 2}, {"pid": 1}, {"pid": 2}]
     with socket.socket(socket.AF_UNIX) as control, ThreadPoolExecutor() as pool:
         control.bind(str(state / "control.sock"))
         control.listen()
         control.settimeout(PATIENCE)
-        restarting = pool.submit(run, "restart", "--state", state)
-        for answer in answers:
+        asking = pool.submit(run, "reload", "--state", state, status=int(read))
+        with control.accept()[0] as asker:
+            assert asker.recv(1000, 0 if read else socket.MSG_PEEK)
+        if not read:
             with control.accept()[0] as asker:
-                assert asker.recv(1000) and not restarting.done()
-                asker.sendall(json.dumps(answer).encode() + b"\n")
-        restarting.result()
+                assert asker.recv(1000)
+                asker.sendall(b'{"reloaded": true}\n')
+        assert ("stopped before it answered" in asking.result().stderr) == read
+
+
+def test_a_new_process_that_freezes_is_ended_and_the_old_one_stores_again(site, old, stuck, client):
+    new, _ = stuck
+    new.signal(signal.SIGSTOP)
+    assert new.wait() == -signal.SIGKILL
+    assert old.ask("reload")["reloaded"] and visit(client, site.address).by == "old"
+
+
+def test_an_old_process_that_freezes_holds_nothing_up_and_never_writes_again(site, old, stuck):
+    new, valve = stuck
+    old.signal(signal.SIGSTOP)
+    valve.release()
+    in_place(new)
+    assert new.ask("reload")["reloaded"]
+    new.stop()
+    before = stamps(old.state)
+    old.signal(signal.SIGCONT)
+    assert old.wait() == 0 and stamps(old.state) == before
+
+
+def test_a_restart_that_fails_or_never_begins_says_why(lab, network):
+    unit = Unit(lab, network)
+    good = unit.config.read_text()
+    unit.config.write_text(good + f'metrics = "{lab.backend(echo).target}"\n')
+    assert "Address already in use" in unit.first.ask("restart")["message"]
+    unit.config.write_text(good)
+    unit.program.unlink()
+    unit.program.write_text("#!/bin/sh\nexec sleep 200\n")
+    unit.program.chmod(0o755)
+    assert "had not asked for the state folder" in unit.first.ask("restart")["message"]
+    unit.program.unlink()
+    unit.program.symlink_to(BINARY)
+    unit.expect_restart(unit.first.ask("restart"))
+
+
+def test_a_service_manager_whose_queue_was_full_still_learns_of_the_new_process(lab, network):
+    unit, queued = Unit(lab, network), 0
+    with suppress(BlockingIOError):
+        while True:
+            with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as other:
+                other.sendto(b"other", socket.MSG_DONTWAIT, unit.manager.getsockname())
+            queued += 1
+    unit.pid = unit.first.ask("restart")["pid"]
+    news = {unit.manager.recv(100) for _ in range(queued + 2)}
+    assert news == {b"other", b"MAINPID=%d" % unit.pid, b"READY=1"}
