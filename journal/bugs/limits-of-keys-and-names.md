@@ -4,7 +4,7 @@
 
 | What happens | Why it stays |
 |---|---|
-| A client goes by its stored list of names until a fetch succeeds | It cannot tell a withheld list from a publisher that is down. An end date would stop every listed name whenever a publisher's offline key was late. Waiting for the first fetch at every way in, as `browse` does, **is possible and has not been tried**: the proxies resolve a name while they parse a request, and cannot yet pause there |
+| A client goes by its stored list of names until a fetch succeeds | It cannot tell a withheld list from a publisher that is down. An end date would stop every listed name whenever a publisher's offline key was late. Every way in [now waits for the first try](stored-list-leads-to-withdrawn-address.md) |
 | In a browser other than `browse`, a moved name takes the old site's cookies and scripts with it | The browser keys those by name, and a SOCKS proxy cannot clear them. Refusing a moved name would defeat lists |
 | A clone of a whole disk resets the streams of an original that is cut off | Its disk is that of a host that lost power, and the original's silence is the same too. To wait for the original would hold up the visitors of every host that crashes |
 | A barred guard is dialled again after a restart on a read-only disk | Nothing could record the bar, so the node is in the state of one that was off at the vote. It must dial a guard to learn more |
@@ -14,4 +14,4 @@
 | Plain `check` passes at a thief's host | That host has the owner's own keys. Only something of the owner's tells them apart, which is what `--keys` gives |
 | A lost state folder gives a new address, unless the service names one | Nothing is left to tell that start from a first one |
 
-**Tests, expected to fail.** `test_a_client_that_starts_does_not_go_to_an_address_withdrawn_meanwhile`, `MembershipTest.ACloneCanPassForTheRestartOfAnOriginalThatIsCutOff`.
+**Tests, expected to fail.** `test_a_client_that_cannot_fetch_a_list_does_not_go_to_a_withdrawn_address`, `MembershipTest.ACloneCanPassForTheRestartOfAnOriginalThatIsCutOff`.

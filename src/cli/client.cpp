@@ -28,11 +28,20 @@ std::optional<Endpoint> listening_at(const Setting& setting) {
   return application_endpoint(setting);
 }
 
+bool is_cut_off(const Origin& origin) {
+  return origin.is_asleep() || (origin.trouble(Colour::kAmber) && origin.trouble(Colour::kBlue));
+}
+
 // Each has an identity of its own, so it shares nothing with a visit or with another download.
 ListFollower::Download downloads_by(Client& client) {
-  return [&client](const ServiceKey& publisher, ListFollower::Downloaded done) {
+  return [&client](const ServiceKey& publisher, const ListFollower::Downloaded& done) {
+    const auto judged = [&origin = client.origin(), done](std::variant<Bytes, ListFailure> result) {
+      if (auto* failure = std::get_if<ListFailure>(&result))
+        failure->is_cut_off = is_cut_off(origin);
+      done(result);
+    };
     const Visitor visitor{client.origin().random().draw<Digest>(), publisher};
-    auto download = std::make_shared<ListDownload>(client.origin().loop(), std::move(done));
+    auto download = std::make_shared<ListDownload>(client.origin().loop(), judged);
     download->start(client.connect({visitor, ListDownload::kPort}), publisher);
     return download;
   };
@@ -82,17 +91,16 @@ int run_client(const Arguments& arguments) {
   Client& client = node.start_client(daemon.state(), options);
   client.on_ready = [&] { daemon.print("ready"); };
   NameStore names(daemon.loop(), daemon.state());
-  client.set_names(std::bind_front(&NameStore::resolve, &names));
   ListFollower lists(daemon.loop(), client.origin().random(), names, downloads_by(client),
                      gap_between_lists(options.origin.network));
-  answer_names(daemon.control(), names, lists);
+  answer_names(daemon.control(), client, names, lists);
   answer_fetches(daemon.control(), client);
   answer_checks(daemon.control(), client);
   answer_address_numbers(daemon.control(), client);
   const Task stop = [&] { daemon.loop().stop(); };
   Timer unused(daemon.loop());
   if (ends_unused) unused.start(kLongestUnused, stop);
-  answer_doors(daemon.control(), daemon.loop(), client, lists, [&](std::size_t open) {
+  answer_doors(daemon.control(), daemon.loop(), client, [&](std::size_t open) {
     ends_unused&& open == 0 ? unused.start(0s, stop) : unused.stop();
   });
   std::list<Proxy> proxies;

@@ -45,9 +45,9 @@ void Client::listen(std::optional<Proxy>& proxy, const std::optional<Endpoint>& 
 }
 
 Proxy::Options Client::proxy_options() {
-  const auto names_for = [this](std::optional<UserId> user) -> Resolver {
+  const auto names_for = [this](std::optional<UserId> user) -> KnownNames {
     if (is_trusted(user)) return names_;
-    return [](const NameParts& /*name*/) { return std::nullopt; };
+    return {[](const NameParts& /*name*/) { return std::nullopt; }};
   };
   return {.next_number = [this] { return address_numbers_.take(1); },
           .await_number = std::bind_front(&AddressNumbers::await, &address_numbers_),

@@ -46,8 +46,8 @@ class Client {
   std::unique_ptr<Fetch> fetch(const ServiceKey& service);
   std::unique_ptr<Check> check(const ServiceKey& service, std::optional<std::uint16_t> port);
   // Until this is called, it takes only addresses.
-  void set_names(Resolver names) { names_ = std::move(names); }
-  const Resolver& names() const { return names_; }
+  void set_names(KnownNames names) { names_ = std::move(names); }
+  const KnownNames& names() const { return names_; }
   // While it is, every new call fails at once.
   void set_asleep(bool asleep) { switchboard_.set_asleep(asleep); }
   OpenFiles& files() { return files_; }
@@ -64,7 +64,7 @@ class Client {
   bool is_trusted(std::optional<UserId> user) const;
 
   std::vector<UserId> key_users_;
-  Resolver names_;
+  KnownNames names_;
   const Keyring* keyring_;
   std::shared_ptr<SessionBudget> budget_;
   OpenFiles& files_;

@@ -105,6 +105,10 @@ class Proxy::Caller {
       });
       return false;
     }
+    if (step.wait) {
+      await_names(step.wait);
+      return false;
+    }
     if (!step.destination) return true;
     if (proxy_.files_.left() == 0) {
       refuse(dialect_->refusal({Fault::kClientFull}));
@@ -113,6 +117,15 @@ class Proxy::Caller {
     socket_->hold(proxy_.files_.take());
     dial(*step.destination);
     return true;
+  }
+
+  void await_names(const KnownNames::Wait& wait) {
+    deadline_.stop();
+    wait(lifetime_.guard([this](const std::optional<Failure>& failure) {
+      if (failure) return refuse(dialect_->refusal(*failure));
+      deadline_.start(kHandshakeTime, [this] { leave(); });
+      if (negotiate()) read();
+    }));
   }
 
   void dial(Destination destination) {

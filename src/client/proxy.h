@@ -25,7 +25,7 @@ class Proxy {
     // It resets every user but its owner and root, and takes their word for who is asking.
     bool is_private = false;
     // Gives the names that a user may use.
-    std::function<Resolver(std::optional<UserId>)> names_for;
+    std::function<KnownNames(std::optional<UserId>)> names_for;
   };
 
   // `files` must outlive it. Throws Error if it cannot listen.

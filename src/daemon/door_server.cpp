@@ -24,12 +24,13 @@ class Forwarding final : public Dialect {
     wire::Reader in(input);
     wire::DoorRequest request;
     if (!wire::Codec<wire::DoorRequest>::read(in, request)) return {};
+    if (auto wait = names.wait_for(request.host)) return {.wait = std::move(wait)};
     input = copy_of(in.rest());
     if (!request.extensions.understood() ||
         !common_version({request.version, request.version}, wire::door_versions())) {
       return {.reply = copy_of(bytes_of(kTooOld)), .refused = true};
     }
-    const auto checked = destination_of({}, request.host, request.port, names);
+    const auto checked = destination_of({}, request.host, request.port, names.resolve);
     if (const auto* failure = std::get_if<Failure>(&checked)) {
       return {.reply = refusal(*failure), .refused = true};
     }
@@ -70,19 +71,24 @@ class Forwarding final : public Dialect {
 // What a door speaks, and the names that it knows.
 struct Terms {
   Proxy::MakeDialect dialect;
-  Resolver names;
+  KnownNames names;
   // For a browser that was opened by a name: where that led.
   std::optional<ServiceKey> site;
 };
 
 // Nothing if the name is unknown. `site` is given if the door was open before, at another client.
-std::optional<Terms> browser_terms(const Resolver& all, const std::optional<NameParts>& name,
+std::optional<Terms> browser_terms(const KnownNames& all, const std::optional<NameParts>& name,
                                    std::optional<ServiceKey> site) {
-  if (name && !site) site = all(*name);
+  if (name && !site) site = all.resolve(*name);
   if (name && !site) return std::nullopt;
-  const Resolver same_list = [all, name](const NameParts& wanted) {
-    return name && name->back() == wanted.back() ? all(wanted) : std::nullopt;
+  const auto is_known = [name](const NameParts& wanted) {
+    return name && name->back() == wanted.back();
   };
+  const KnownNames same_list{
+      [=](const NameParts& wanted) {
+        return is_known(wanted) ? all.resolve(wanted) : std::nullopt;
+      },
+      [=](const NameParts& wanted) { return is_known(wanted) ? all.wait(wanted) : nullptr; }};
   return Terms{[site] { return std::make_unique<HttpProxy>(site); }, same_list, site};
 }
 
@@ -109,7 +115,7 @@ void open_door(Loop& loop, Client& client, const Terms& terms, const Reply& repl
 
 }  // namespace
 
-void answer_doors(ControlServer& control, Loop& loop, Client& client, ListFollower& lists,
+void answer_doors(ControlServer& control, Loop& loop, Client& client,
                   std::function<void(std::size_t)> on_count) {
   const auto count = [open = std::make_shared<std::size_t>(),
                       on_count = std::move(on_count)](int change) { on_count(*open += change); };
@@ -126,10 +132,9 @@ void answer_doors(ControlServer& control, Loop& loop, Client& client, ListFollow
     const Task open = [&, name, site, reply] {
       const auto terms = browser_terms(client.names(), name, site);
       if (!terms) return reply.send(failure_json({Fault::kUnknownName}));
-      reply.attempt([&] { open_door(loop, client, *terms, reply); });
+      open_door(loop, client, *terms, reply);
     };
-    // `browse` may have just started this client, whose stored list may be months old.
-    name && !site ? lists.after_first_fetch(name->back(), open) : open();
+    site ? open() : once_known(client.names(), request.value("name", ""), reply, open);
   };
   control.handle("door", {"streams", "name", "address"}, on_door);
 }

@@ -75,16 +75,31 @@ void answer_own_names(ControlServer& control, NameStore& store) {
     const std::string name = requested_name(request, "name");
     store.remove(name, NameStore::Kind::kOwn, answering(reply, {{"removed", name}}));
   });
-  control.handle("resolve", {"address"}, [&](const Json& request, const Reply& reply) {
-    const auto service =
-        requested_service(request, reply, std::bind_front(&NameStore::resolve, &store));
-    if (service) reply.send({{"address", format_address(*service)}});
-  });
+}
+
+KnownNames::Wait wait_for_list(Origin& origin, ListFollower& lists, const NameParts& name) {
+  if (!lists.is_unchecked(name.back())) return nullptr;
+  return [&, label = name.back()](const KnownNames::Settled& settled) {
+    lists.after_next_try(label, [&, label, settled] {
+      if (!lists.is_unchecked(label)) return settled(std::nullopt);
+      if (origin.is_asleep()) return settled(Failure{Fault::kAsleep});
+      settled(Failure{.fault = Fault::kTimeout,
+                      .detail = "The client has not reached the network since it started, so it "
+                                "could not check this name's list."});
+    });
+  };
 }
 
 }  // namespace
 
-void answer_names(ControlServer& control, NameStore& store, ListFollower& lists) {
+void answer_names(ControlServer& control, Client& client, NameStore& store, ListFollower& lists) {
+  client.set_names({std::bind_front(&NameStore::resolve, &store),
+                    std::bind_front(wait_for_list, std::ref(client.origin()), std::ref(lists))});
+  const auto on_resolve = [](const ServiceKey& service, const Json& /*request*/,
+                             const Reply& reply) {
+    reply.send({{"address", format_address(service)}});
+  };
+  control.handle("resolve", {"address"}, by_name(client, on_resolve));
   answer_own_names(control, store);
   control.handle("name-follow", {"label", "address"}, [&](const Json& request, const Reply& reply) {
     const std::string label = requested_name(request, "label");

@@ -78,27 +78,43 @@ std::optional<ServiceKey> requested_service(const Json& request, const Reply& re
   return std::nullopt;
 }
 
+void once_known(const KnownNames& names, const std::string& host, const Reply& reply,
+                const Task& work) {
+  const KnownNames::Wait wait = names.wait_for(host);
+  if (!wait) return work();
+  wait([reply, work](const std::optional<Failure>& failure) {
+    failure ? reply.send(failure_json(*failure)) : reply.attempt(work);
+  });
+}
+
+ControlServer::Handler by_name(Client& client, const ServiceHandler& handler) {
+  return [&client, handler](const Json& request, const Reply& reply) {
+    once_known(client.names(), request.value("address", ""), reply, [=, &client] {
+      const auto service = requested_service(request, reply, client.names().resolve);
+      if (service) handler(*service, request, reply);
+    });
+  };
+}
+
 void answer_fetches(ControlServer& control, Client& client) {
-  const auto on_fetch = [&client](const Json& request, const Reply& reply) {
-    const auto service = requested_service(request, reply, client.names());
-    if (!service) return;
-    auto fetch = client.fetch(*service);
+  const auto on_fetch = [&client](const ServiceKey& service, const Json& /*request*/,
+                                  const Reply& reply) {
+    auto fetch = client.fetch(service);
     fetch->on_found = [reply](const LookupResult& result) { reply.send(result_json(result)); };
     fetch->on_failed = [reply](const Failure& failure) { reply.send(failure_json(failure)); };
     reply.hold(std::move(fetch));
   };
-  control.handle("fetch", {"address", "port"}, on_fetch);
+  control.handle("fetch", {"address", "port"}, by_name(client, on_fetch));
 }
 
 void answer_checks(ControlServer& control, Client& client) {
-  const auto on_check = [&client](const Json& request, const Reply& reply) {
-    const auto service = requested_service(request, reply, client.names());
-    if (!service) return;
-    auto check = client.check(*service, requested_port(request));
+  const auto on_check = [&client](const ServiceKey& service, const Json& request,
+                                  const Reply& reply) {
+    auto check = client.check(service, requested_port(request));
     check->on_done = [reply](const Check::Report& report) { reply.send(report_json(report)); };
     reply.hold(std::move(check));
   };
-  control.handle("check", {"address", "port"}, on_check);
+  control.handle("check", {"address", "port"}, by_name(client, on_check));
 }
 
 void answer_keys(ControlServer& control, Keyring& keyring) {

@@ -11,6 +11,8 @@ using Kind = NameStore::Kind;
 
 // The gap after a first failure is so much shorter. It doubles with each further one.
 constexpr int kRetrySooner = 32;
+// While visits may be waiting for a list, and no try leaves the client.
+constexpr Duration kGapWhileCutOff = 1s;
 
 ListFailure unfollowed() { return {"failed", "the list is no longer followed"}; }
 
@@ -30,7 +32,9 @@ ListFollower::ListFollower(Scheduler& scheduler, Random& random, NameStore& stor
       download_(std::move(download)),
       gap_(gap) {
   for (const auto& [label, entry] : store_.entries()) {
-    if (entry.kind == Kind::kList) start(label, entry.service, Reason::kStart);
+    if (entry.kind != Kind::kList) continue;
+    unchecked_.try_emplace(label);
+    start(label, entry.service, Reason::kUpdate);
   }
 }
 
@@ -45,6 +49,7 @@ void ListFollower::unfollow(const std::string& label, const DiskDone& done) {
     return scheduler_.defer([done] { done(std::nullopt); });
   store_.remove(label, Kind::kList, done);
   schedules_.erase(label);
+  end_waits(label, true);
 }
 
 bool ListFollower::cancel_follow(const std::string& label) {
@@ -69,12 +74,15 @@ void ListFollower::refresh(const Task& done) {
   if (*left == 0) scheduler_.defer(done);
 }
 
-void ListFollower::after_first_fetch(const std::string& label, const Task& task) {
-  const auto first = std::ranges::find_if(fetches_, [&](const Fetch& fetch) {
-    return fetch.label == label && fetch.reason == Reason::kStart;
-  });
-  if (first == fetches_.end()) return task();
-  first->waiting.emplace_back([task](const auto& /*failure*/) { task(); });
+void ListFollower::after_next_try(const std::string& label, Task done) {
+  unchecked_.at(label).push_back(std::move(done));
+}
+
+void ListFollower::end_waits(const std::string& label, bool is_checked) {
+  if (!is_unchecked(label)) return;
+  const std::vector<Task> waiting = std::exchange(unchecked_.at(label), {});
+  if (is_checked) unchecked_.erase(label);
+  for (const Task& done : waiting) done();
 }
 
 std::optional<ListFailure> ListFollower::failure(const std::string& label) const {
@@ -99,7 +107,10 @@ void ListFollower::finish(const Fetch& fetch, const std::variant<Bytes, ListFail
   const auto failure = !is_wanted        ? unfollowed()
                        : file != nullptr ? store(fetch, *file)
                                          : std::get<ListFailure>(result);
-  if (is_followed(fetch)) schedule_next(fetch, failure);
+  if (is_followed(fetch)) {
+    schedule_next(fetch, failure);
+    end_waits(fetch.label, !failure || failure->is_retired || !failure->is_cut_off);
+  }
   if (!failure) return;
   for (const Done& done : fetch.waiting) done(failure);
 }
@@ -141,8 +152,11 @@ void ListFollower::schedule_next(const Fetch& last, const std::optional<ListFail
   if (failure && (!before || before->message != failure->message)) {
     log::warning("the list '{}' was not updated: {}", last.label, failure->message);
   }
-  schedule.failures = failure ? schedule.failures + 1 : 0;
-  const Duration mean = failure ? doubled(gap_ / kRetrySooner, schedule.failures - 1, gap_) : gap_;
+  const bool is_untried = failure && failure->is_cut_off && is_unchecked(last.label);
+  schedule.failures = failure && !is_untried ? schedule.failures + 1 : 0;
+  const Duration mean = is_untried ? kGapWhileCutOff
+                        : failure  ? doubled(gap_ / kRetrySooner, schedule.failures - 1, gap_)
+                                   : gap_;
   schedule.next.start(random_.between(mean / 2, mean * 3 / 2),
                       [this, label = last.label, publisher = last.publisher] {
                         start(label, publisher, Reason::kUpdate);

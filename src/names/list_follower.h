@@ -14,6 +14,8 @@ struct ListFailure {
   // It holds no address.
   std::string message;
   bool is_retired = false;
+  // The client was asleep or off the network, so this says nothing of the publisher.
+  bool is_cut_off = false;
 };
 ListFailure refusal_of(ListError error);
 
@@ -35,14 +37,16 @@ class ListFollower {
   void unfollow(const std::string& label, const DiskDone& done);
   // Fetches every list now.
   void refresh(const Task& done);
-  // Runs `task`, perhaps at once, when the fetch that it began with is over for that label.
-  void after_first_fetch(const std::string& label, const Task& task);
+  // Whether that list is as it was stored, and its publisher has not been tried since the start.
+  bool is_unchecked(const std::string& label) const { return unchecked_.contains(label); }
+  // For such a list. `done` is called when the next try ends, or the list is dropped.
+  void after_next_try(const std::string& label, Task done);
 
   // Of that list's last fetch.
   std::optional<ListFailure> failure(const std::string& label) const;
 
  private:
-  enum class Reason : std::uint8_t { kStart, kUpdate, kFollow };
+  enum class Reason : std::uint8_t { kUpdate, kFollow };
   struct Fetch {
     std::string label;
     ServiceKey publisher;
@@ -65,6 +69,7 @@ class ListFollower {
   bool cancel_follow(const std::string& label);
   void finish(const Fetch& fetch, const std::variant<Bytes, ListFailure>& result);
   std::optional<ListFailure> store(const Fetch& fetch, const Bytes& file);
+  void end_waits(const std::string& label, bool is_checked);
   bool is_followed(const Fetch& fetch) const;
   void schedule_next(const Fetch& last, const std::optional<ListFailure>& failure);
 
@@ -74,6 +79,7 @@ class ListFollower {
   const Download download_;
   const Duration gap_;
   std::map<std::string, Schedule> schedules_;
+  std::map<std::string, std::vector<Task>> unchecked_;
   std::list<Fetch> fetches_;
 };
 

@@ -4,9 +4,8 @@
 
 #include "crypto/hash.h"
 #include "crypto/signing.h"
-#include "names/name.h"
 #include "proxy/address_book.h"
-#include "proxy/failure.h"
+#include "proxy/known_names.h"
 #include "session/pipe.h"
 
 namespace lh {
@@ -51,6 +50,8 @@ class Dialect {
     bool refused = false;
     // It waits for an address, and not for input. `read` is to be called again then.
     bool again = false;
+    // The same, for a list of names.
+    KnownNames::Wait wait;
   };
 
   // For a connection that can carry one request after another.
@@ -86,7 +87,7 @@ class Dialect {
 
   Reuse reuse;
   // Those that the application may use.
-  Resolver names;
+  KnownNames names;
 };
 
 }  // namespace lh

@@ -18,15 +18,18 @@ constexpr std::string_view kVersion = "HTTP/1.1 ";
 }  // namespace
 
 Dialect::Step HttpProxy::read(Bytes& input) {
-  input.erase(input.begin(), input.begin() + request_.take(input));
+  if (request_.stage() == HttpMessage::Stage::kHead) {
+    input.erase(input.begin(), input.begin() + request_.take(input));
+  }
   if (request_.stage() == HttpMessage::Stage::kHead) return {};
   const bool malformed = request_.stage() == HttpMessage::Stage::kMalformed;
   const auto port = malformed ? std::nullopt : read_target();
   if (!port) return {.reply = copy_of(bytes_of(bad_request_response())), .refused = true};
+  if (auto wait = names.wait_for(host_)) return {.wait = std::move(wait)};
 
   const auto credentials = request_.header("proxy-authorization");
   const Digest identity = credentials ? hash("http identity", {bytes_of(*credentials)}) : Digest{};
-  const auto destination = destination_of(identity, host_, *port, names);
+  const auto destination = destination_of(identity, host_, *port, names.resolve);
   if (const auto* failure = std::get_if<Failure>(&destination)) {
     return {.reply = refusal(*failure), .refused = true};
   }

@@ -125,7 +125,7 @@ bool Socks::read_request(wire::Reader& in, Step& step) {
   if (number && number->is_v4() && !resolving) {
     return aim(step, name_at(load<std::uint32_t>(ByteSpan(number->ip).last(4))), port);
   }
-  aim(step, text_of(name), port);
+  if (!aim(step, text_of(name), port)) return false;
   if (!resolving || !step.destination) return true;
   return resolve(step, std::exchange(step.destination, std::nullopt)->visitor.service);
 }
@@ -163,7 +163,9 @@ std::string Socks::name_at(std::uint32_t address) const {
 }
 
 bool Socks::aim(Step& step, std::string_view name, std::uint16_t port) const {
-  const auto destination = destination_of(identity_, name, port, names);
+  step.wait = names.wait_for(name);
+  if (step.wait) return false;
+  const auto destination = destination_of(identity_, name, port, names.resolve);
   if (const auto* failure = std::get_if<Failure>(&destination)) {
     return refuse(step, refusal(*failure));
   }

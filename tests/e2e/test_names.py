@@ -3,6 +3,8 @@
 import json
 import socket
 import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor, wait
 from types import SimpleNamespace
 
 import pytest
@@ -13,9 +15,21 @@ LIST = "/.well-known/lanternhouse-names"
 GET = "GET / HTTP/1.0\r\n\r\n"
 
 
+class Pages(dict):
+    """None is served while `held` is."""
+
+    def __init__(self, pages):
+        super().__init__(pages)
+        self.held = threading.Lock()
+
+    def get(self, *key):
+        with self.held:
+            return super().get(*key)
+
+
 @pytest.fixture(scope="module")
 def sites(shared_lab, network):
-    pages = {name: {"/": name.encode()} for name in ("paper", "old", "new")}
+    pages = {name: Pages({"/": name.encode()}) for name in ("paper", "old", "new")}
     ports = {name: {80: shared_lab.site(site)} for name, site in pages.items()}
     host = shared_lab.host_many(network, ports)
     addresses = {name: host.address_of(name) for name in pages}
@@ -37,23 +51,31 @@ def signed(lab, sites, signer="paper", **names):
     return (folder / "list").read_bytes()
 
 
+def ways_in(client, tips, port):
+    """Each fetches the page of that name, to which `port` is forwarded."""
+    curl = ["curl", "-qs", "--noproxy", "*", f"http://{tips}/"]
+    state = ["--state", client.state]
+
+    def forwarded():
+        with socket.create_connection(("127.0.0.1", port), PATIENCE) as stream:
+            stream.sendall(GET.encode())
+            return read_all(stream).decode()
+
+    return [
+        forwarded,
+        lambda: client.get(tips).decode(),
+        lambda: client.curl(f"http://{tips}/", http=True).stdout.decode(),
+        lambda: run("connect", *state, f"{tips}:80", input=GET, status=None).stdout,
+        lambda: run("run", *state, *curl, status=None).stdout,
+    ]
+
+
 def test_a_listed_name_leads_the_same_way_by_every_door_and_follows_an_update(lab, network, sites):
     tips, port = "tips.paper.lantern", lab.port()
     client = lab.client(network, f"--forward=127.0.0.1:{port}={tips}:80")
-    curl = ["curl", "-qs", "--noproxy", "*", f"http://{tips}/"]
 
     def pages():
-        with socket.create_connection(("127.0.0.1", port), PATIENCE) as stream:
-            stream.sendall(GET.encode())
-            forwarded = read_all(stream).decode()
-        answers = [
-            forwarded,
-            client.get(tips).decode(),
-            client.curl(f"http://{tips}/", http=True).stdout.decode(),
-            run("connect", "--state", client.state, f"{tips}:80", input=GET, status=None).stdout,
-            run("run", "--state", client.state, *curl, status=None).stdout,
-        ]
-        return [answer.split()[-1] for answer in answers]
+        return [way().split()[-1] for way in ways_in(client, tips, port)]
 
     sites.served[LIST] = signed(lab, sites, tips=sites.old)
     assert name(client, "follow", "paper", sites.paper)["count"] == 1
@@ -88,8 +110,23 @@ def test_a_forged_older_or_oversized_list_is_refused(lab, network, sites):
         assert client.get("tips.paper.lantern") == b"new"
 
 
-@known_issue
 def test_a_client_that_starts_does_not_go_to_an_address_withdrawn_meanwhile(lab, network, sites):
+    tips, port = "tips.paper.lantern", lab.port()
+    client = lab.client(network, f"--forward=127.0.0.1:{port}={tips}:80")
+    sites.served[LIST] = signed(lab, sites, tips=sites.old)
+    assert "error" not in name(client, "follow", "paper", sites.paper)
+    client.stop()
+    sites.served[LIST] = signed(lab, sites, tips=sites.new)
+    with ThreadPoolExecutor(5) as pool, sites.served.held:
+        client.start()
+        client.wait_until_ready()
+        pages = [pool.submit(way) for way in ways_in(client, tips, port)]
+        wait(pages, timeout=1)
+    assert [page.result().split()[-1] for page in pages] == ["new"] * 5
+
+
+@known_issue
+def test_a_client_that_cannot_fetch_a_list_does_not_go_to_a_withdrawn_address(lab, network, sites):
     client = lab.client(network)
     sites.served[LIST] = signed(lab, sites, tips=sites.old)
     assert "error" not in name(client, "follow", "paper", sites.paper)

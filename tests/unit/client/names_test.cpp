@@ -21,13 +21,13 @@ std::optional<ServiceKey> tips_alone(const NameParts& name) {
 
 Heard hear_http(const std::string& request, const std::optional<ServiceKey>& site = {}) {
   HttpProxy proxy(site);
-  proxy.names = tips_alone;
+  proxy.names.resolve = tips_alone;
   return feed(proxy, request + " HTTP/1.1\r\nCookie: secret\r\n\r\n");
 }
 
 Heard hear_socks(const std::string& host) {
   Socks socks(Socks::Replies::kExtended);
-  socks.names = tips_alone;
+  socks.names.resolve = tips_alone;
   return feed(socks, "\5\1\0\5\1\0\3"s + static_cast<char>(host.size()) + host + "\0P"s);
 }
 

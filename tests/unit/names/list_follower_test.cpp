@@ -63,10 +63,43 @@ TEST(ListFollower, AnUpdateArrivesByItselfAndAtEachStart) {
   reader.publish(4, 12);
   reader.start();
   std::optional<ServiceKey> seen;
-  reader.lists->after_first_fetch("paper", [&] { seen = reader.tips(); });
+  reader.lists->after_next_try("paper", [&] { seen = reader.tips(); });
   EXPECT_EQ(reader.tips(), service(3));
   reader.scheduler.advance(1s);
   EXPECT_EQ(seen, service(4));
+}
+
+TEST(ListFollower, AStoredListStaysUncheckedUntilATryHasLeftTheClient) {
+  Reader reader;
+  ASSERT_EQ(reader.follow(), "ok");
+  EXPECT_FALSE(reader.lists->is_unchecked("paper"));
+
+  reader.answer = ListFailure{.error = "timeout", .is_cut_off = true};
+  reader.start();
+  reader.scheduler.advance(1h);
+  ASSERT_TRUE(reader.lists->is_unchecked("paper"));
+  bool is_told = false;
+  reader.lists->after_next_try("paper", [&] { is_told = true; });
+  reader.scheduler.advance(3s);
+  EXPECT_TRUE(is_told);
+
+  reader.answer = ListFailure{"offline"};
+  reader.scheduler.advance(4s);
+  EXPECT_FALSE(reader.lists->is_unchecked("paper"));
+  const std::size_t tries = reader.fetches.size();
+  reader.scheduler.advance(50s);
+  EXPECT_EQ(reader.fetches.size(), tries);
+}
+
+TEST(ListFollower, NobodyWaitsForAListThatIsDropped) {
+  Reader reader;
+  ASSERT_EQ(reader.follow(), "ok");
+  reader.start();
+  bool is_told = false;
+  reader.lists->after_next_try("paper", [&] { is_told = true; });
+  reader.lists->unfollow("paper", ignore);
+  EXPECT_TRUE(is_told);
+  EXPECT_FALSE(reader.lists->is_unchecked("paper"));
 }
 
 TEST(ListFollower, TheLastCommandForALabelStands) {
