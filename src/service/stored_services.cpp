@@ -1,15 +1,51 @@
 #include "service/stored_services.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 
 #include <future>
 
 #include "base/error.h"
+#include "base/log.h"
 #include "directory/any_key.h"
-#include "wire/codec.h"
+#include "wire/stored.h"
 
 namespace lh {
 namespace {
+
+struct FileTime {
+  std::int64_t seconds = 0;
+  std::int64_t nanoseconds = 0;
+  LH_FIELDS(seconds, nanoseconds)
+  bool operator==(const FileTime&) const = default;
+};
+
+// What tells a file from its copies.
+struct FileMark {
+  static constexpr std::string_view kFormat = "host mark 1";
+
+  std::uint64_t inode = 0;
+  FileTime born;
+  FileTime changed;
+  LH_FIELDS(inode, born, changed)
+};
+
+// As it was first seen and kept in `note`, since `chmod` and `chown` move the time of change.
+FileMark lasting_mark(const Path& file, const Path& note) {
+  struct statx facts {};
+  statx(AT_FDCWD, file.c_str(), 0, STATX_INO | STATX_CTIME | STATX_BTIME, &facts);
+  const FileTime changed{facts.stx_ctime.tv_sec, facts.stx_ctime.tv_nsec};
+  const FileTime born{facts.stx_btime.tv_sec, facts.stx_btime.tv_nsec};
+  const FileMark now{facts.stx_ino, (facts.stx_mask & STATX_BTIME) != 0 ? born : changed, changed};
+  try {
+    const auto first = wire::restore<FileMark>(note);
+    if (first && first->inode == now.inode && first->born == now.born) return *first;
+    wire::save(note, now);
+  } catch (const Error& error) {
+    log::warning("{}; after a chmod or chown, this host will pass for a new one", error.what());
+  }
+  return now;
+}
 
 // A new service takes five syncs. A file system commits those that wait together as one.
 constexpr std::size_t kMostWriters = 64;
@@ -79,11 +115,10 @@ Secret host_id(const Path& state, Random& random) {
   }
   if (!stored) return id;
   // A copy of the folder is another host, and has another file.
-  struct stat facts {};
-  stat(file.c_str(), &facts);
+  const FileMark mark = lasting_mark(file, state / "host-mark");
   return derive(Secret(), "host id",
-                {*stored, wire::encode(facts.st_ino), wire::encode(facts.st_ctim.tv_sec),
-                 wire::encode(facts.st_ctim.tv_nsec)});
+                {*stored, wire::encode(mark.inode), wire::encode(mark.changed.seconds),
+                 wire::encode(mark.changed.nanoseconds)});
 }
 
 }  // namespace lh

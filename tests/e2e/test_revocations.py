@@ -9,7 +9,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import Host, echo, eventually, read_exactly, run
-from harness.known import known_issue, promised
 from harness.replicas import Origin, Replicas, service_of, serving, visit
 from harness.valves import Valve
 from test_guide_developer import Control, empty_host
@@ -202,10 +201,7 @@ def test_a_lost_list_of_clients_revokes_nobody(stopped):
     assert service_of(stopped).get("clients") == ["alice"]
 
 
-@known_issue
 def test_a_lone_host_revokes_after_its_folder_was_given_another_mode(stopped):
     subprocess.run(["chmod", "-R", "go=", stopped.state], check=True)
     start_again(stopped)
-    status = change(stopped, "revoke", "alice", status=None).returncode
-    with promised():
-        assert status == 0
+    assert change(stopped, "revoke", "alice", status=None).returncode == 0
