@@ -1,9 +1,12 @@
 // `service key`, `sign` and `retire`: the commands that work with an identity key.
+#include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/file.h>
 
 #include <future>
 
 #include "base/error.h"
+#include "base/file_descriptor.h"
 #include "base/log.h"
 #include "cli/commands.h"
 #include "cli/request_command.h"
@@ -38,6 +41,14 @@ int make_key(const Arguments& arguments) {
   refuse_other_spellings(state, {name});
   print_line(format_address(Identity::create(state, {.name = name}).key()));
   return 0;
+}
+
+// Without it, a renewal could put back the ledger from before another command's `--supersede`.
+FileDescriptor lock_key(const Path& file) {
+  FileDescriptor key(open(file.c_str(), O_RDONLY | O_CLOEXEC));
+  // NFS locks no file that is open only for reading, and the command must still work there.
+  flock(key.get(), LOCK_EX);
+  return key;
 }
 
 // An identity key with its ledger.
@@ -107,6 +118,7 @@ struct Vault {
   const Path state;
   const std::string name;
   const IdentityKey identity;
+  const FileDescriptor lock = lock_key(service_file(state, name));
   const Path ledger_file = service_file(state, name, ".ledger");
   const WallTime now = std::chrono::floor<WallTime::duration>(std::chrono::system_clock::now());
   const KeyLedger before = KeyLedger::load(ledger_file, identity);

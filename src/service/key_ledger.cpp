@@ -7,6 +7,12 @@
 #include "wire/stored.h"
 
 namespace lh {
+namespace {
+
+// Keys last to the end of a period, and descriptors a little longer.
+constexpr auto kAfterEnd = 48h;
+
+}  // namespace
 
 KeyLedger KeyLedger::load(const Path& file, const IdentityKey& identity) {
   const ByteArray<32> mark = derive(identity.seed(), "key ledger", {}).bytes;
@@ -21,17 +27,20 @@ void KeyLedger::supersede(const std::optional<wire::Retirement>& retirement, Wal
                           Random& random) {
   // The last is kept for a retirement.
   const unsigned most = BlindedGeneration::kMostApart - (retirement ? 0 : 1);
-  for (std::size_t old = 0; old + most < ends.size(); ++old) {
-    // Keys last to the end of a period, and descriptors a little longer.
-    const WallTime gone = ends[old] + 48h;
-    if (gone <= now) continue;
+  const auto works = [&](WallTime end) { return end + kAfterEnd > now; };
+  const auto oldest = std::find_if(ends.begin(), ends.end() - 1, works);
+  const auto apart = static_cast<unsigned>(ends.end() - oldest);
+  if (apart > most) {
     throw UsageError(fmt::format(
         "signing keys can be superseded {} times while they last; those of generation {} allow no "
         "more before {}",
-        most, old, format_utc(gone)));
+        most, oldest - ends.begin(), format_utc(*oldest + kAfterEnd)));
   }
-  ends.emplace_back();
-  ++terms.generation.number;
+  // This may be an old copy, which lacks the generations of stolen keys. A retirement needs few
+  // after it, so it leaps over half of those that are left.
+  const unsigned leap = retirement && !terms.retirement ? (most - apart) / 2 : 0;
+  terms.generation.number += leap + 1;
+  ends.resize(terms.generation.number + 1);
   random.fill(terms.generation.salt);
   terms.retirement = retirement;
 }

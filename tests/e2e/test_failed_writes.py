@@ -132,6 +132,20 @@ def test_a_killed_signer_leaves_no_signing_keys_under_another_name(lab, network,
     assert out.read_bytes() == keys
 
 
+def test_signers_that_run_at_once_lose_no_generation(lab, network):
+    vault = lab.folder("vault")
+    run("service", "key", "--state", vault, "tips")
+    flags = ["--supersede", "--for", "2d", "--state", vault, "--network", network.file]
+    slow = failing("fsync", None, "delay_enter=100ms")
+
+    def generation(number):
+        said = run("service", "sign", "tips", *flags, "--out", vault / str(number), prefix=slow)
+        return re.search(r"generation (\d+)", said.stdout)[1]
+
+    with ThreadPoolExecutor(4) as pool:
+        assert sorted(pool.map(generation, range(4))) == list("1234")
+
+
 def test_a_key_is_stored_on_a_file_system_with_no_links_and_no_flags_in_a_rename(medium):
     exfat = [*failing("renameat2", None, "error=EINVAL"), "--inject=linkat:error=EPERM"]
     # Each then finds the name free, unless it is kept out until another has taken it.

@@ -105,6 +105,23 @@ TEST_F(Signing, NoGenerationBeginsThatLiveKeysWouldOutrank) {
   EXPECT_EQ(ledger.terms.generation.number, 32U);
 }
 
+TEST_F(Signing, ARetirementFromAnOldLedgerOutranksKeysThatWereSignedSince) {
+  const TempFolder folder;
+  Random random(1);
+  KeyLedger ledger = KeyLedger::load(folder / "a.ledger", identity);
+  ledger.note(now + 90 * kDay);
+  KeyLedger backup = ledger;
+  const auto shown = [&](const KeyLedger& which) {
+    return generation_of(
+        delegate(identity, Period{7}, kDay, which.terms.generation).certificate.signer);
+  };
+  backup.supersede(wire::Retirement(), now, random);
+  for (int i = 0; i <= 15; ++i) {
+    EXPECT_TRUE(shown(backup) > shown(ledger)) << i;
+    ledger.supersede({}, now, random);
+  }
+}
+
 TEST_F(Signing, AHostIsSupersededByLaterKeysAndByOthersOfItsOwnGeneration) {
   const TempFolder folder;
   make_private_folder(folder / "keys");
