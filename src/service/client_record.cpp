@@ -222,6 +222,16 @@ void ClientRecord::note_host(std::uint32_t host) {
 
 void ClientRecord::forget_host(std::uint32_t host) { version_ += std::erase(kept_.hosts, host); }
 
+void ClientRecord::set_given_up(const InstanceId& run, bool given_up) {
+  if (is_given_up(run) == given_up) return;
+  std::erase(kept_.given_up, run);
+  if (given_up) kept_.given_up.push_back(run);
+  if (kept_.given_up.size() > kMostHosts) kept_.given_up.erase(kept_.given_up.begin());
+  ++version_;
+}
+
+bool ClientRecord::is_given_up(const InstanceId& run) const { return is_in(kept_.given_up, run); }
+
 ClientDecisions ClientRecord::decisions() const {
   ClientDecisions all = kept_;
   all.revocations = revocations_.all();

@@ -46,9 +46,11 @@ struct ClientDecisions {
   std::uint32_t doubted_until = 0;
   // The other hosts that it has ever met, by InstanceId::host.
   std::vector<std::uint32_t> hosts;
+  // The runs that the operator has given up, which a descriptor may still list. Oldest first.
+  std::vector<InstanceId> given_up;
   std::vector<Unfinished> unfinished;
   LH_FIELDS(setting, named, struck, grants, revocations, own, generation, doubted_until, hosts,
-            unfinished)
+            given_up, unfinished)
 };
 
 // Decides whom one host admits to one service. It has no clock, disk or network: ClientKeeper gives
@@ -96,6 +98,8 @@ class ClientRecord {
   void correct_time(WallTime now);
   void note_host(std::uint32_t host);
   void forget_host(std::uint32_t host);
+  void set_given_up(const InstanceId& run, bool given_up);
+  bool is_given_up(const InstanceId& run) const;
 
   Mode mode() const { return mode_; }
   const Revocations& revocations() const { return revocations_; }

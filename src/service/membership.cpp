@@ -210,7 +210,7 @@ wire::Knock Membership::knock_for(const Instance& entry) const {
 // A copy of a whole machine has its host's id, and must not be taken for its restart.
 void Membership::note_alive(Sibling& sibling) {
   sibling.liveness = Liveness::kAlive;
-  sibling.forgotten = false;
+  record_->set_given_up(sibling.entry.id, false);
   note_host(sibling.entry.id);
   const std::uint32_t host = sibling.entry.id.host;
   sibling.has_twin |= host == self_.id.host;

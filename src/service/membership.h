@@ -52,8 +52,6 @@ class Membership {
     Edition stored = 0;
     // Of the revocations, for the next knock.
     std::size_t page = 0;
-    // The operator has said that it is gone for good.
-    bool forgotten = false;
   };
 
   Membership(const InstanceId& id, const ServiceConfig& config,

@@ -73,7 +73,7 @@ bool Membership::has_revocations_of(const wire::Knock& knock) const {
 }
 
 void Membership::note_host(const InstanceId& id) {
-  if (id.host != self_.id.host) record_->note_host(id.host);
+  if (id.host != self_.id.host && !record_->is_given_up(id)) record_->note_host(id.host);
 }
 
 // Returns whether it has no need of a further page.
@@ -103,7 +103,7 @@ Membership::Unconfirmed Membership::unconfirmed_since(Edition edition) const {
   }
   Unconfirmed missing;
   for (const auto& [id, sibling] : siblings_) {
-    if (sibling.forgotten) continue;
+    if (record_->is_given_up(id)) continue;
     if (sibling.holds < edition || !stored.contains(id.host)) missing.instances.push_back(id);
     hosts.erase(id.host);
   }
@@ -112,10 +112,12 @@ Membership::Unconfirmed Membership::unconfirmed_since(Edition edition) const {
 }
 
 void Membership::forget_silent_hosts() {
-  for (auto& [id, sibling] : siblings_) sibling.forgotten |= sibling.liveness == Liveness::kSilent;
+  for (const auto& [id, sibling] : siblings_) {
+    if (sibling.liveness == Liveness::kSilent) record_->set_given_up(id, true);
+  }
   for (const std::uint32_t host : std::vector(record_->hosts())) {
-    const auto may_live = [host](const auto& held) {
-      return held.first.host == host && !held.second.forgotten;
+    const auto may_live = [&](const auto& held) {
+      return held.first.host == host && !record_->is_given_up(held.first);
     };
     if (std::ranges::none_of(siblings_, may_live)) record_->forget_host(host);
   }

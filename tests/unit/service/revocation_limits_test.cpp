@@ -48,8 +48,7 @@ TEST_F(RevocationLimits, OneFromSecondsBeforeCanUndoAnAllow) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(admits()), "admits");
 }
 
-// A known issue: the promise is expected to fail.
-TEST_F(RevocationLimits, ARestartCanBringBackAForgottenHost) {
+TEST_F(RevocationLimits, ARestartBringsBackAForgottenHostOnlyIfThatIsHeard) {
   const auto next_run_knows_it = [this] {
     const auto record = record_for(config);
     record->restore(parse_decisions(stored_form(own.record().decisions())).value(), {});
@@ -62,9 +61,11 @@ TEST_F(RevocationLimits, ARestartCanBringBackAForgottenHost) {
   ASSERT_TRUE(own.record().hosts().empty());
 
   own.drop_expired(kNow + 9min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(next_run_knows_it()), "next_run_knows_it");
+  EXPECT_FALSE(next_run_knows_it());
   own.drop_expired(kNow + 10min);
   EXPECT_FALSE(next_run_knows_it());
+  hear_from_other();
+  EXPECT_TRUE(next_run_knows_it());
 }
 
 }  // namespace
