@@ -13,6 +13,7 @@
 #include "daemon/serve_config.h"
 #include "daemon/serve_control.h"
 #include "daemon/sleep.h"
+#include "service/other_hosts.h"
 
 namespace lh {
 namespace {
@@ -32,8 +33,7 @@ std::size_t read_threads(const Arguments& arguments, std::size_t loops) {
 // the network as much upkeep as a host. See journal/host-loops.md.
 std::size_t read_loops(const Arguments& arguments, const AccessSettings& access) {
   const Setting& given = arguments["loops"];
-  // A restart has twice as many instances for a moment.
-  const std::size_t loops = given.number(1, kMostInstances / 2);
+  const std::size_t loops = given.number(1, kMostLoops);
   if (loops == 1) return loops;
   if (!arguments.flag("shared"))
     given.fail("loops serve as hosts that share do, so give --shared too");

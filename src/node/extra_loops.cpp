@@ -3,6 +3,8 @@
 #include <future>
 #include <nlohmann/json.hpp>
 
+#include "service/other_hosts.h"
+
 namespace lh::node {
 namespace {
 
@@ -64,7 +66,7 @@ void ExtraLoops::start_hosts() {
   options.loop_commons = first_.loop_commons();
   const Bytes roster = first_.origin().roster().update_from(0);
   each([&](Node& node) {
-    options.id = derive(*options.id, "next loop", {});
+    options.id = next_loop(*options.id);
     Host& host = node.start_host({}, options);
     node.follow(*options.pins, roster);
     host.origin().roster().restore_clock(first_.origin().roster().clock_memory());

@@ -37,8 +37,8 @@ void ClientKeeper::configure(StoredService& found, bool on_trial) {
   record_->set_mode(found.config.clients);
   const bool has_list = record_->mode() == ClientRecord::Mode::kListed;
   setting_ = has_list ? *found.config.clients : ClientKeys();
-  const bool lacks_file = has_list && !state_.empty() && !found.guests;
-  if (!state_.empty() || !restored_) guests_.adopt(std::move(found.guests).value_or(GuestList()));
+  GuestFile named = std::move(found.named).value_or(GuestFile());
+  if (!state_.empty() || !restored_) guests_.adopt(std::move(named.guests));
   const bool restores = has_list && !std::exchange(restored_, true);
   if (restores) {
     if (!state_.empty()) {
@@ -47,13 +47,27 @@ void ClientKeeper::configure(StoredService& found, bool on_trial) {
       revoked_file_ =
           std::make_unique<File>(scheduler_, service_file(state_, service_, ".revoked"));
       revoked_file_->held = digest_of(stored_form(found.revoked));
+      hosts_file_ = std::make_unique<File>(scheduler_, service_file(state_, service_, ".hosts"));
+      hosts_file_->held = digest_of(stored_form(found.hosts));
     }
     record_->restore(std::move(found.decisions), found.revoked);
+    for (const std::uint32_t host : found.hosts) record_->note_host(host);
   }
-  if (lacks_file) record_->forget_names();
+  if (has_list && !state_.empty() && !named.is_edited) take_list_for_copy();
   record_->set_generation(found.identity->terms().generation, now_());
   if (restores && !state_.empty()) record_->drop_doubted_except(found.revoked);
   review();
+}
+
+void ClientKeeper::take_list_for_copy() {
+  ClientKeys missing = record_->forget_names();
+  for (const auto& [client, key] : guests_.allowed()) std::erase(missing, key);
+  std::erase_if(missing, [this](const DhPublic& key) { return record_->revocations().has(key); });
+  if (missing.empty()) return;
+  log::warning(
+      "service '{}': its list is missing or is an old copy, and lacks {} of its clients; this host "
+      "refuses them until 'service allow', but they are not revoked on any other",
+      service_, missing.size());
 }
 
 void ClientKeeper::take_place() {
@@ -89,6 +103,7 @@ void ClientKeeper::store() {
   if (std::exchange(reviewed_, record_->version()) == record_->version() || !record_file_) return;
   // First, or a crash could leave a thief's words to be read as if they came under later keys.
   revoked_file_->keep(stored_form(record_->revocations().all()));
+  hosts_file_->keep(stored_form(record_->hosts()));
   record_file_->keep(stored_form(record_->decisions()));
 }
 
@@ -135,12 +150,17 @@ DhPublic ClientKeeper::revoke(const std::string& client, const DiskDone& done) {
     if (!failure) return done(std::nullopt);
     done(fmt::format("revoked, but not stored whole: {}; the host goes on trying", *failure));
   };
-  std::optional<DhPublic> key = guests_.revoke(
-      client, [=, this](const auto& failure) { failure ? done(failure) : when_stored(stored); });
+  std::optional<DhPublic> key = guests_.key_of(client);
   const bool is_repeat = !key;
   if (is_repeat) key = record_->unfinished(client);
   if (!key) throw UsageError(fmt::format("the service has no client '{}'", client));
   record_->revoke(client, *key, now_());
+  // First, or a crash could leave a list that lacks the client, and no revocation.
+  store();
+  if (!is_repeat) {
+    guests_.revoke(
+        client, [=, this](const auto& failure) { failure ? done(failure) : when_stored(stored); });
+  }
   review();
   if (is_repeat) when_stored(stored);
   return *key;

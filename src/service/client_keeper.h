@@ -45,6 +45,7 @@ class ClientKeeper {
     Digest held;
   };
 
+  void take_list_for_copy();
   void follow_lists();
   void store();
   void when_stored(const DiskDone& done);
@@ -64,6 +65,7 @@ class ClientKeeper {
   std::size_t waiting_ = 0;
   std::unique_ptr<File> record_file_;
   std::unique_ptr<File> revoked_file_;
+  std::unique_ptr<File> hosts_file_;
   Lifetime lifetime_;
 };
 

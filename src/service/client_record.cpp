@@ -4,7 +4,7 @@
 
 #include "base/error.h"
 #include "directory/any_key.h"
-#include "wire/codec.h"
+#include "wire/stored.h"
 
 namespace lh {
 namespace {
@@ -27,6 +27,13 @@ struct Stored {
   ClientDecisions decisions;
   Digest checksum;
   LH_FIELDS(format, decisions, checksum)
+};
+
+struct StoredHosts {
+  static constexpr std::string_view kFormat = "hosts 1";
+
+  Hosts hosts;
+  LH_FIELDS(hosts)
 };
 
 Digest checksum_of(const ClientDecisions& decisions) {
@@ -266,5 +273,11 @@ ClientDecisions load_decisions(const Path& file) {
   }
   return std::move(*decisions);
 }
+
+Hosts load_hosts(const Path& file) {
+  return wire::restore<StoredHosts>(file).value_or(StoredHosts()).hosts;
+}
+
+Bytes stored_form(const Hosts& hosts) { return wire::stored_form(StoredHosts{hosts}); }
 
 }  // namespace lh

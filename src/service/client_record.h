@@ -8,6 +8,8 @@
 namespace lh {
 
 using ClientKeys = std::vector<DhPublic>;
+// By InstanceId::host.
+using Hosts = std::vector<std::uint32_t>;
 
 // What orders the words of different hosts. Network time lags after a start, so the machine's clock
 // counts as far as that could explain their difference.
@@ -44,8 +46,8 @@ struct ClientDecisions {
   std::optional<KeyGeneration> generation;
   // Other hosts' revocations up to this stamp came under earlier keys, and so may be a thief's.
   std::uint32_t doubted_until = 0;
-  // The other hosts that it has ever met, by InstanceId::host.
-  std::vector<std::uint32_t> hosts;
+  // The other hosts that it has ever met.
+  Hosts hosts;
   // The runs that the operator has given up, which a descriptor may still list. Oldest first.
   std::vector<InstanceId> given_up;
   std::vector<Unfinished> unfinished;
@@ -83,8 +85,9 @@ class ClientRecord {
   void follow(const ClientKeys& setting, const ClientKeys& named, WallTime now);
   // The same, but only for a list that has never been applied.
   void follow_unknown(const ClientKeys& setting, const ClientKeys& named, WallTime now);
-  // The list of names is lost, which is no word on those in it.
-  void forget_names() { kept_.named.reset(); }
+  // The list of names is lost, or may be an old copy, which is no word on those in it. It returns
+  // them.
+  ClientKeys forget_names() { return std::exchange(kept_.named, {}).value_or(ClientKeys()); }
   void allow(const std::string& name, const DhPublic& key, WallTime now);
   // It is unfinished until `finish`.
   void revoke(const std::string& name, const DhPublic& key, WallTime now);
@@ -105,7 +108,7 @@ class ClientRecord {
   const Revocations& revocations() const { return revocations_; }
   bool has_grants() const { return !kept_.grants.empty(); }
   const ClientKeys& struck() const { return kept_.struck; }
-  const std::vector<std::uint32_t>& hosts() const { return kept_.hosts; }
+  const Hosts& hosts() const { return kept_.hosts; }
   std::optional<DhPublic> unfinished(const std::string& name) const;
   ClientDecisions decisions() const;
   // It rises with any change, and the other with each key that is allowed.
@@ -114,6 +117,8 @@ class ClientRecord {
 
   // Whether this version would outlast the process, as far as its service stores anything.
   std::function<bool()> is_stored = [] { return true; };
+  // Whether that is this host, on any of its loops.
+  std::function<bool(std::uint32_t)> is_own_host = [](std::uint32_t /*host*/) { return false; };
 
  private:
   ClientKeys listed() const;
@@ -136,5 +141,9 @@ ClientDecisions load_decisions(const Path& file);
 // What that file holds, and the way back. Nothing if it is damaged.
 Bytes stored_form(const ClientDecisions& decisions);
 std::optional<ClientDecisions> parse_decisions(ByteSpan stored);
+
+// The same for keys/NAME.hosts, by which a backup or a new host learns of the others.
+Hosts load_hosts(const Path& file);
+Bytes stored_form(const Hosts& hosts);
 
 }  // namespace lh

@@ -32,7 +32,7 @@ std::string checksum(const GuestList& guests) {
 
 }  // namespace
 
-std::optional<GuestList> load_guests(const Path& file) {
+std::optional<GuestFile> load_guests(const Path& file) {
   const auto content = read_file(file);
   if (!content) return std::nullopt;
   if (trimmed(text_of(*content)).empty()) {
@@ -58,7 +58,7 @@ std::optional<GuestList> load_guests(const Path& file) {
                "does not fit, so the list is damaged; restore it from a backup, or delete this "
                "line if you edited the list yourself");
   }
-  return guests;
+  return GuestFile{std::move(guests), !table.text(kChecksumKey)};
 }
 
 Bytes stored_form(const GuestList& guests) {

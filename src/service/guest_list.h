@@ -9,8 +9,14 @@ namespace lh {
 // wrote the file.
 using GuestList = std::map<std::string, DhPublic>;
 
+struct GuestFile {
+  GuestList guests;
+  // It has no checksum. Any other is as a host wrote it, and may be an old copy.
+  bool is_edited = false;
+};
+
 // Nothing if the file is missing. Throws UsageError if it is damaged, or Error.
-std::optional<GuestList> load_guests(const Path& file);
+std::optional<GuestFile> load_guests(const Path& file);
 // What that file holds.
 Bytes stored_form(const GuestList& guests);
 

@@ -14,7 +14,9 @@ constexpr std::string_view kUnsaved =
     "the host goes on trying to store the list, and is unhealthy until it has; a restart before "
     "then may let the client in";
 
-Bytes reread(const Path& file) { return stored_form(load_guests(file).value_or(GuestList())); }
+Bytes reread(const Path& file) {
+  return stored_form(load_guests(file).value_or(GuestFile()).guests);
+}
 
 }  // namespace
 
@@ -72,6 +74,13 @@ void Guests::give_up(const std::string& client, const std::string& why, const Di
                                kUnsaved)
                  : "not allowed: " + why);
   });
+}
+
+std::optional<DhPublic> Guests::key_of(const std::string& client) const {
+  for (const GuestList* list : {&joining_, &allowed_, &leaving_}) {
+    if (list->contains(client)) return list->at(client);
+  }
+  return std::nullopt;
 }
 
 std::optional<DhPublic> Guests::revoke(const std::string& client, const DiskDone& done) {

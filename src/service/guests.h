@@ -21,6 +21,8 @@ class Guests {
   const GuestList& allowed() const { return allowed_; }
   // With those that will be, once they are stored.
   GuestList wanted() const;
+  // The key that `revoke` would return.
+  std::optional<DhPublic> key_of(const std::string& client) const;
   // Whether the file has caught up with every change.
   bool settled() const { return !file_ || file_->settled(); }
   std::optional<std::string> failure() const { return file_ ? file_->failure() : std::nullopt; }

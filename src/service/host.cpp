@@ -191,7 +191,7 @@ void Host::check_clients(const StoredService& found) const {
   const ServiceConfig& config = found.config;
   const auto held = stored_clients_.find(config.name);
   const bool unsettled = held != stored_clients_.end() && !held->second->guests().settled();
-  if (!stores(config) || (!found.guests && !unsettled)) return;
+  if (!stores(config) || (!found.named && !unsettled)) return;
   // One lost line must not open a service to everyone.
   if (!config.clients || admits_any_key(config.clients)) {
     throw UsageError(
@@ -199,7 +199,7 @@ void Host::check_clients(const StoredService& found) const {
                     "delete {} to open it to all",
                     config.name, service_file(state_, config.name, ".clients").string()));
   }
-  GuestList most = found.guests.value_or(GuestList());
+  GuestList most = found.named.value_or(GuestFile()).guests;
   if (unsettled) most.merge(held->second->guests().wanted());
   check_client_count(config.name, *config.clients, most);
 }
@@ -298,7 +298,7 @@ void Host::inherit(const ServiceConfig& config, GuestList guests, ClientDecision
   StoredServices found = read({config}, false);
   store_keys(state_, found);
   if (!stores(config)) {
-    found.front().guests = std::move(guests);
+    found.front().named = {std::move(guests)};
     found.front().decisions = std::move(decisions);
   }
   install(std::move(found.front()));

@@ -104,9 +104,14 @@ Membership::Unconfirmed Membership::unconfirmed_since(Edition edition) const {
   Unconfirmed missing;
   for (const auto& [id, sibling] : siblings_) {
     if (record_->is_given_up(id)) continue;
-    if (sibling.holds < edition || !stored.contains(id.host)) missing.instances.push_back(id);
+    const bool is_own = record_->is_own_host(id.host);
+    // A loop that has ended. A twin of the first one may be a clone on another machine.
+    if (is_own && id.host != self_.id.host && sibling.liveness == Liveness::kSilent) continue;
+    if (sibling.holds < edition || !(is_own || stored.contains(id.host)))
+      missing.instances.push_back(id);
     hosts.erase(id.host);
   }
+  std::erase_if(hosts, record_->is_own_host);
   missing.hosts.assign(hosts.begin(), hosts.end());
   return missing;
 }

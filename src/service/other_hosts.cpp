@@ -6,6 +6,16 @@ std::uint32_t instance_host(const Secret& host_id, const ServiceKey& service) {
   return load<std::uint32_t>(derive(host_id, "instance host", {service.bytes}).bytes);
 }
 
+Secret next_loop(const Secret& host_id) { return derive(host_id, "next loop", {}); }
+
+bool is_own_host(const Secret& host_id, const ServiceKey& service, std::uint32_t host) {
+  Secret id = host_id;
+  for (std::size_t loop = 0; loop < kMostLoops; ++loop, id = next_loop(id)) {
+    if (instance_host(id, service) == host) return true;
+  }
+  return false;
+}
+
 bool is_well_elsewhere(const ServiceKey& service, const Membership& membership,
                        const HostCommons& commons) {
   const std::vector<Secret> loops = commons.sessions.servers.commons->loops();

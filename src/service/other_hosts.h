@@ -7,6 +7,13 @@ namespace lh {
 // The half of an instance's id that stays the same when its host restarts.
 std::uint32_t instance_host(const Secret& host_id, const ServiceKey& service);
 
+// A restart has twice as many instances for a moment.
+inline constexpr std::size_t kMostLoops = kMostInstances / 2;
+// The host id of the loop after the one that has this.
+Secret next_loop(const Secret& host_id);
+// Whether that is the `instance_host` of any loop that this host has, or may once have had.
+bool is_own_host(const Secret& host_id, const ServiceKey& service, std::uint32_t host);
+
 // Whether another host could take over. This one's other loops have its backends, and do not count.
 bool is_well_elsewhere(const ServiceKey& service, const Membership& membership,
                        const HostCommons& commons);

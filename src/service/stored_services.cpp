@@ -54,9 +54,10 @@ constexpr std::size_t kServicesForEachWriter = 32;
 void read_clients(const Path& state, StoredServices& services) {
   for (StoredService& one : services) {
     if (one.config.key) continue;
-    one.guests = load_guests(service_file(state, one.config.name, ".clients"));
+    one.named = load_guests(service_file(state, one.config.name, ".clients"));
     if (!one.config.clients || admits_any_key(one.config.clients)) continue;
     one.revoked = load_revocations(service_file(state, one.config.name, ".revoked"));
+    one.hosts = load_hosts(service_file(state, one.config.name, ".hosts"));
     one.decisions = load_decisions(decisions_file(state, one.config.name));
   }
 }
@@ -86,6 +87,7 @@ void store_keys(const Path& state, StoredServices& services) {
         one.identity = Identity::create(state, one.config);
         // Any that is left is of another address.
         remove_file(decisions_file(state, one.config.name));
+        remove_file(service_file(state, one.config.name, ".hosts"));
       }
       if (!one.config.key) one.identity->note_address(state, one.config.name);
     }

@@ -15,8 +15,9 @@ struct StoredService {
   // Nothing if its key has yet to be made.
   std::optional<Identity> identity;
   // Nothing if it has no list.
-  std::optional<GuestList> guests;
+  std::optional<GuestFile> named;
   Revocations::List revoked;
+  Hosts hosts;
   ClientDecisions decisions;
 };
 using StoredServices = std::vector<StoredService>;

@@ -205,3 +205,56 @@ def test_a_lone_host_revokes_after_its_folder_was_given_another_mode(stopped):
     subprocess.run(["chmod", "-R", "go=", stopped.state], check=True)
     start_again(stopped)
     assert change(stopped, "revoke", "alice", status=None).returncode == 0
+
+
+@pytest.fixture
+def pair(site):
+    first = site.start("a", "--private")
+    assert first.address
+    second = site.start("b", "--private")
+    eventually(lambda: service_of(second)["standing_by"])
+    eventually(lambda: len(service_of(first)["instances"]) == 2)
+    return first, second
+
+
+def test_a_list_from_a_backup_revokes_nobody_who_was_allowed_since(lab, site, client, pair):
+    first, second = pair
+    file = second.state / "keys/default.clients"
+    for name, state in ("alice", lab.folder("alice")), ("bob", client.state):
+        backup = file.exists() and file.read_bytes()
+        for host in pair:
+            change(host, "allow", name, key_of(site, state))
+    second.stop()
+    file.write_bytes(backup)
+    second.start()
+    eventually(lambda: service_of(second)["standing_by"])
+    # Once this is confirmed, the first host has all the second's revocations.
+    eventually(lambda: change(second, "revoke", "alice", status=None).returncode == 0)
+    assert service_of(first).get("clients") == ["bob"]
+    assert "lacks 1 of its clients" in second.log.read_text()
+
+
+def test_a_host_restored_from_its_keys_still_waits_for_its_standby(site, client, pair):
+    first, second = pair
+    change(first, "allow", "alice", key_of(site, client.state))
+    away = service_of(second)["instance"][:8]
+    second.stop()
+    eventually(lambda: len(service_of(first)["instances"]) == 1)
+    run("publish", "--state", first.state)
+    first.stop()
+    for name in "default.listed", "host-id":
+        (first.state / name).unlink()
+    start_again(first)
+    answer = json.loads(change(first, "revoke", "alice", "--json", status=1).stdout)
+    assert away in [each[:8] for each in answer["unconfirmed"]]
+
+
+def test_a_host_does_not_wait_for_loops_that_it_once_had(site, client):
+    host = site.start("a", "--shared", "--loops=3")
+    eventually(lambda: serving(host) == 3)
+    run("publish", "--state", host.state)
+    host.kill()
+    host.command = [word for word in host.command if word != "--loops=3"] + ["--private"]
+    start_again(host)
+    change(host, "allow", "alice", key_of(site, client.state))
+    eventually(lambda: change(host, "revoke", "alice", status=None).returncode == 0)

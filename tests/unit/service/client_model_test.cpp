@@ -104,7 +104,7 @@ class Sequence {
   StoredService read(const Machine& machine, const Readers& clients) const {
     return {.config = {.name = "s", .clients = clients, .shared = true},
             .identity = identity_,
-            .guests = load_guests(machine.file(".clients")),
+            .named = load_guests(machine.file(".clients")),
             .revoked = load_revocations(machine.file(".revoked")),
             .decisions = load_decisions(decisions_file(machine.state.path(), "s"))};
   }
@@ -149,10 +149,12 @@ class Sequence {
 
   // Deletes the client's line from either list, or adds it to the setting.
   void edit(Machine& machine, std::uint8_t client) {
-    GuestList named = load_guests(machine.file(".clients")).value_or(GuestList());
+    GuestList named = load_guests(machine.file(".clients")).value_or(GuestFile()).guests;
     if (named.erase(name_of(client)) + std::erase(machine.setting, key_of(client)) > 0) {
       tell(machine, "loses the line of " + name_of(client));
-      replace_file(machine.file(".clients"), stored_form(named));
+      // An editor must take out the checksum, which is the first line.
+      replace_file(machine.file(".clients"),
+                   bytes_of("# " + std::string(text_of(stored_form(named)))));
       model_.at(client).revoke(machine.number);
     } else if (client >= kNamed) {
       tell(machine, "gains a line for " + name_of(client));

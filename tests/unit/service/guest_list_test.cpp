@@ -19,7 +19,7 @@ class GuestListFile : public testing::Test {
   std::optional<GuestList> load(std::string_view content) {
     std::ofstream(file, std::ios::binary) << content;
     try {
-      return load_guests(file);
+      return load_guests(file).value().guests;
     } catch (const UsageError& error) {
       EXPECT_TRUE(std::string_view(error.what()).starts_with(file.string())) << error.what();
       return std::nullopt;
