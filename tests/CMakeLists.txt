@@ -34,6 +34,12 @@ set(courier
 set_source_files_properties(unit/simulate/host_couriers_test.cpp PROPERTIES
   COMPILE_DEFINITIONS LH_COURIER="${courier}" SKIP_PRECOMPILE_HEADERS ON)
 target_link_options(simulate_test PRIVATE -Wl,--wrap=${courier})
+# And found a network as release 0.4.0 did.
+set(motion
+  _ZN2lh14default_motionERKNS_11RosterStateENSt6chrono10time_pointINS3_3_V212system_clockENS3_8durationIlSt5ratioILl1ELl1000EEEEEE)
+set_source_files_properties(unit/simulate/voted_start_test.cpp PROPERTIES
+  COMPILE_DEFINITIONS LH_DEFAULT_MOTION="${motion}" SKIP_PRECOMPILE_HEADERS ON)
+target_link_options(simulate_test PRIVATE -Wl,--wrap=${motion})
 
 # The key agreements of a build that has no AWS-LC. These objects take the place of the layer's.
 add_executable(crypto_fallback_test unit/crypto/dh_test.cpp unit/crypto/kem_test.cpp

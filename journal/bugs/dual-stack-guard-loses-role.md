@@ -8,7 +8,7 @@
 
 **Fix.** For a relay that is listed with both addresses, the shorter form is wished for only once the second has failed a probe, or 15 s of entries have not granted the whole.
 
-**Still open.** A guard under the least weight whose kin really changes, as by a move to another subnet, loses its role: `PublicRules.ASlowGuardCanLoseItsRoleByMoving`. The cure is to ask for that weight only of a relay with no class.
-That changes what an entry holds, so authorities of two releases would disagree on it. It needs a switch that they vote on.
+A slow guard whose kin really changed, as by a move to another subnet, lost its role too. The least weight is now asked only of a relay with no class.
+That changes what an entry holds, so it waits for the start of `fixes1`. A guard that moves among relatives of another class or colour still loses its role, as it must.
 
-**Test.** `PublicRules.AGuardWithTwoAddressesKeepsItsRoleAtAnyBandwidth`.
+**Tests.** `PublicRules.ASlowGuardKeepsItsRoleWhenItMoves`, `PublicRules.AGuardWithTwoAddressesKeepsItsRoleAtAnyBandwidth`.

@@ -17,11 +17,7 @@ A visitor remembers the highest number, and a descriptor that proves less is a `
 | Share it among a client's identities | A host could then tell that two of them are one client |
 
 **Cost.** A new format for signing keys, and 72 bytes of a descriptor. Those who have the address can see that its keys were superseded, and how often.
-The proof does not wait for a voted start, as an origin's extensions otherwise do. So it shows that such a host has 0.4.1 or later, and a site can test a visitor for the same.
-A site can already do that by letting its keys run out, and a network that never voted would stay unprotected.
-
-**Still open.** That breaks the rule that nobody past a guard can tell an origin's release. And a model tester showed that keys which 0.4.0 made count as generation 0, so a standby that has them is refused:
-`StolenKeysInShortPeriods.AVisitorCanRefuseKeysThatTheLastReleaseMade`. Untried: one capability for the proof, the second seat and the end on `not_found`, which new networks start with.
+At first it also [showed the release](fixes-show-release.md), and [shut out keys that 0.4.0 had made](upgraded-standby-refused.md).
 
 **What cannot be mended.** A new reader, or one whose client has restarted, while the owner's hosts are all down. Compare two worlds: in one the owner superseded and then went dark, and in the other it never superseded.
 The old host is the same in both. The directories of the present period hold the same in both, since the owner has not published to them, and earlier periods' directories cannot tell them: they do not know which blinded key follows which.

@@ -67,6 +67,13 @@ std::optional<Standing> refusal_of(const RosterView& view, const wire::Descripti
   return Standing::kPrivateAddress;
 }
 
+bool any_sets(std::span<const wire::Motion> motions, ParameterKey key) {
+  return std::ranges::any_of(motions, [key](const wire::Motion& motion) {
+    const auto* set = std::get_if<wire::SetParameter>(&motion);
+    return set != nullptr && set->key == key;
+  });
+}
+
 }  // namespace
 
 Census::Census(Scheduler& scheduler, RosterView& view, Probe probe)
@@ -241,6 +248,8 @@ std::vector<wire::Wish> Census::wishes(std::span<const wire::Motion> motions) {
   }
   std::vector<wire::Wish> first(motions.begin(), motions.end());
   keep_some(first, wire::kMostWishes / 2, view_.chain().head());
+  const auto start = default_motion(view_->state(), view_.now());
+  if (start && !any_sets(motions, start->key)) first.emplace_back(wire::Motion(*start));
   // The missing would be founders, and an arc that is founded with k of them never recovers.
   if (!doubts_itself()) wish_rings(first);
   keep_some(wishes, wire::kMostWishes - first.size(), view_.chain().head());

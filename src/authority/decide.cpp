@@ -17,6 +17,8 @@ namespace {
 using Reports = std::span<const wire::SignedReport>;
 
 constexpr Height kLongestDraw = 8;
+// A week, with the usual period: time for most nodes to be upgraded.
+constexpr int kPeriodsToUpgrade = 42;
 
 std::vector<WallTime> clocks_in(Reports reports) {
   std::vector<WallTime> clocks;
@@ -54,7 +56,8 @@ std::optional<wire::Change> replaced(const RosterState& state, const wire::Repla
 // Bounds are not judged here, since releases that know different keys must make the same entry.
 std::optional<wire::Change> parameter_change(const RosterState& state, wire::SetParameter set) {
   const auto before = voted_value(state, set.key);
-  if (is_scheduled(set.key)) {
+  const bool founding = set.value == kAtFounding && !has_opened(state);
+  if (is_scheduled(set.key) && !founding) {
     const std::uint64_t earliest = value_from(earliest_switch(state));
     if (set.value == kSoon) set.value = earliest;
     if ((before && *before <= earliest) || (set.value && *set.value < earliest))
@@ -333,6 +336,18 @@ bool may_have_been_carried(const RosterState& state, const wire::Motion& motion,
 
 WallTime earliest_switch(const RosterState& state) {
   return state.time + state.parameters.settling;
+}
+
+std::optional<wire::SetParameter> default_motion(const RosterState& state, WallTime now) {
+  if (voted_value(state, kStartOfFixes)) return std::nullopt;
+  const MotionId never = id_of(wire::SetParameter{kStartOfFixes, std::nullopt});
+  if (std::ranges::count(state.carried, never, &Carried::motion) > 0) return std::nullopt;
+  if (!has_opened(state)) return wire::SetParameter{kStartOfFixes, kAtFounding};
+  // A period's start, so that authorities whose clocks differ name the same time.
+  const Calendar calendar(state.parameters);
+  const Period period =
+      calendar.period_at(now + state.parameters.settling + kPeriodsToUpgrade * calendar.length());
+  return wire::SetParameter{kStartOfFixes, value_from(calendar.start(period))};
 }
 
 bool may_draw(const RosterState& state) {

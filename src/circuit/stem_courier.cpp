@@ -251,7 +251,8 @@ void StemCourier::hedge() {
   if (questions_.empty() || routes_.empty() || routes_tried_ >= kMostRoutes) return;
   routes_.front().stem->suspect();
   // Questions that have left are likelier in a queue than lost, so the first hedge repeats few.
-  const bool sparing = routes_tried_ == 1 && routes_.front().tags_used > 0 && !passenger_;
+  const bool sparing = routes_tried_ == 1 && routes_.front().tags_used > 0 && !passenger_ &&
+                       origin_.roster().has_fixes();
   if (origin_.may_hedge(colour_)) return add_route(sparing);
   hedge_.start(origin_.patience(colour_, 4), [this] { hedge(); });
 }

@@ -13,17 +13,25 @@ constexpr Duration kSpread = 30s;
 // Between questions that get no answer.
 constexpr Duration kFirstPause = 500ms;
 constexpr Duration kLongestPause = 30s;
+// How long 0.4.0 waits for the directories.
+constexpr Duration kLeastPatience = 3s;
+constexpr double kRoundTripsOfPatience = 12;
 
 }  // namespace
 
 KeyWatch::KeyWatch(Scheduler& scheduler, Random& random, Network network)
-    : scheduler_(scheduler), random_(random), network_(std::move(network)), next_(scheduler) {}
+    : scheduler_(scheduler),
+      random_(random),
+      network_(std::move(network)),
+      next_(scheduler),
+      patience_(scheduler) {}
 
 void KeyWatch::follow(const Fetched& descriptor, std::optional<InstanceId> instance) {
   instance_ = instance;
   if (!has_keys_of(descriptor)) {
     port_.reset();
     next_.stop();
+    patience_.stop();
     confirmed_at_.reset();
   }
   descriptor_ = descriptor;
@@ -36,7 +44,12 @@ void KeyWatch::consider(const Fetched& found) {
 }
 
 bool KeyWatch::confirmed() const {
+  if (!descriptor_) return !network_.has_fixes();
   return !superseded_ && confirmed_at_ && scheduler_.now() < *confirmed_at_ + kLife;
+}
+
+bool KeyWatch::confirms(const std::optional<Fetched>& descriptor) const {
+  return confirmed() && (!network_.has_fixes() || (descriptor && has_keys_of(*descriptor)));
 }
 
 void KeyWatch::wake() {
@@ -53,6 +66,9 @@ void KeyWatch::begin() {
   next_.stop();
   asked_at_ = scheduler_.now();
   ask(network_.has_expired(*descriptor_) ? std::nullopt : std::optional(descriptor_->period));
+  if (network_.has_fixes()) return;
+  patience_.start(std::max(kLeastPatience, port_->patience(kRoundTripsOfPatience)),
+                  [this] { renew(); });
 }
 
 void KeyWatch::ask(std::optional<Period> period) {
@@ -70,6 +86,7 @@ void KeyWatch::ask(std::optional<Period> period) {
 }
 
 void KeyWatch::answered(std::optional<Period> period, LookupResult::Outcome outcome) {
+  if (!network_.has_fixes() && outcome != LookupResult::Outcome::kFound) return rest();
   const bool absent = outcome == LookupResult::Outcome::kNotFound;
   // A quorum that has nothing for the period has no later keys for it.
   if (period && absent) renew();
@@ -80,7 +97,12 @@ void KeyWatch::answered(std::optional<Period> period, LookupResult::Outcome outc
   } else if (!period && (absent || other_period) && network_.has_expired(*descriptor_)) {
     return end();
   }
+  rest();
+}
+
+void KeyWatch::rest() {
   port_.reset();
+  if (!network_.has_fixes()) renew();
   confirmed_at_ >= asked_at_ ? wake() : retry();
 }
 
@@ -102,6 +124,7 @@ bool KeyWatch::lists_instance(const Fetched& descriptor) const {
 }
 
 void KeyWatch::renew() {
+  patience_.stop();
   failures_ = 0;
   confirmed_at_ = std::max(confirmed_at_, std::optional(asked_at_));
   on_change();
@@ -111,6 +134,7 @@ void KeyWatch::end() {
   superseded_ = true;
   port_.reset();
   next_.stop();
+  patience_.stop();
   on_change();
 }
 

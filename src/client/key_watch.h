@@ -11,6 +11,7 @@ namespace lh {
 // has, and goes on to a later one only if that lists the session's instance.
 //
 // Silence confirms nothing, and ends nothing: new connections then wait, and open streams go on.
+// Until kFixes1 has started it counts as a yes, as in 0.4.0.
 class KeyWatch {
  public:
   // The directories' word holds for this long from when they were asked.
@@ -21,6 +22,7 @@ class KeyWatch {
     std::function<std::unique_ptr<VisitPort>(std::optional<Period>)> port;
     std::function<Period()> present;
     std::function<bool(const Fetched&)> has_expired;
+    std::function<bool()> has_fixes = [] { return true; };
   };
 
   KeyWatch(Scheduler& scheduler, Random& random, Network network);
@@ -39,8 +41,8 @@ class KeyWatch {
 
   // Whether a new connection's bytes may go to the host.
   bool confirmed() const;
-  // The same for whichever host that descriptor leads to.
-  bool confirms(const Fetched& descriptor) const { return confirmed() && has_keys_of(descriptor); }
+  // The same for whichever host that descriptor leads to. A ride may have none yet.
+  bool confirms(const std::optional<Fetched>& descriptor) const;
   // The directories have been asked again and again, in vain.
   bool unanswered() const { return failures_ > 1; }
   // The host's keys have been superseded, or have run out.
@@ -49,6 +51,7 @@ class KeyWatch {
  private:
   void begin();
   void renew();
+  void rest();
   void retry();
   bool has_keys_of(const Fetched& descriptor) const;
   bool lists_instance(const Fetched& descriptor) const;
@@ -71,6 +74,7 @@ class KeyWatch {
   std::unique_ptr<VisitPort> port_;
   std::optional<Fetched> shown_;
   Timer next_;
+  Timer patience_;
 };
 
 }  // namespace lh

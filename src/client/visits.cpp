@@ -192,6 +192,7 @@ class Visits::Port final : public VisitPort {
       known->seconded = found.seconded;
       return *known;
     }
+    if (!found.proven_generation) return found;
     // Another host may have these keys without their proof.
     if (known && known->signer == found.signer)
       found.proven_generation = std::max(found.proven_generation, known->proven_generation);
@@ -199,7 +200,7 @@ class Visits::Port final : public VisitPort {
     if (latest != nullptr && found.proven_generation < *latest) {
       found.reading = Unreadable::kBadDescriptor;
     } else if (found.proven_generation > 0) {
-      visits_.key_generations_.put(visitor_, found.proven_generation);
+      visits_.key_generations_.put(visitor_, *found.proven_generation);
     }
     return found;
   }

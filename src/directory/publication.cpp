@@ -335,7 +335,7 @@ void Publication::take(Holder& holder, Time asked, const std::optional<Bytes>& b
   const auto before = std::exchange(holder.holding, std::nullopt);
   if (holding != nullptr && holding->digest == digest_) holder.holding = *holding;
   // Silence does not show that it lost anything, and its next answer names its process.
-  if (reply && !holder.holding) holder.lease = {};
+  if (context_.rings.view().has_fixes() ? reply && !holder.holding : !before) holder.lease = {};
   if (holder.holding) holder.lease.renew(holder.holding->process, asked, context_.scheduler.now());
   landed_ |= holder.holding.has_value();
   holder.declined = declined != nullptr ? std::optional(*declined) : std::nullopt;
@@ -351,7 +351,8 @@ void Publication::take(Holder& holder, Time asked, const std::optional<Bytes>& b
       seating_.has(holder.id) && seating_.binding ? counts(holder) : holder.holding.has_value();
   holder.tries = done ? 0 : holder.tries + 1;
   holder.was_down = !reply && context_.rings.is_known_down(holder.id);
-  const bool can_wait = !reply && acknowledgement_ && votes() >= seating_.quorum();
+  const bool can_wait = context_.rings.view().has_fixes() && !reply && acknowledgement_ &&
+                        votes() >= seating_.quorum();
   const unsigned more = holder.was_down ? kTriesInDownMark : can_wait ? kTriesInSilence : 0;
   holder.again_at =
       context_.scheduler.now() +

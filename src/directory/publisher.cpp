@@ -143,13 +143,14 @@ void Publisher::begin(Period period, Volume& volume) {
     report_soon();
     return volume.wait.start(kHeldRetry, [this, period, &volume] { queue(period, volume); });
   }
-  const auto delegation = options_.delegation(period);
+  auto delegation = options_.delegation(period);
   volume.has_key = delegation.has_value();
   report_soon();
   if (!delegation) {
     volume.turn.reset();
     return volume.wait.start(kKeyRetry, [this, period, &volume] { queue(period, volume); });
   }
+  if (!context_.rings.has_proofs(period)) delegation->proof.reset();
   if (volume.revision == 0 && found_.first == period) volume.held = count_of(found_.second);
   const std::uint64_t count =
       std::max(volume.held, count_of(context_.rings.revision_base(period))) + 1;

@@ -103,7 +103,8 @@ Time Search::step() {
   const Time overdue = slow + kWaitWithoutHedge;
   widened_ = widened_ || context_.request.purpose == LookupRequest::Purpose::kFetch ||
              now >= overdue || (now >= slow && context_.request.may_hedge());
-  Time wake = ask_seats(before, widened_ || too_few || weak);
+  const bool set_back = context_.has_fixes ? too_few : before.setbacks > 0;
+  Time wake = ask_seats(before, widened_ || set_back || weak);
   const Time next_hedge = despair(weak, troubled);
   // A service turns to the spare holders only if fewer than k seats take its descriptor.
   if (desperate_ && before.answered + (now < very_slow ? before.hopeful : 0) < seating_.k)
@@ -140,7 +141,9 @@ std::size_t Search::votes_wanted() const {
 }
 
 std::size_t Search::votes_for_hint() const {
-  return context_.request.purpose == LookupRequest::Purpose::kPoll ? 1 : witnesses();
+  return context_.request.purpose == LookupRequest::Purpose::kPoll || !context_.has_fixes
+             ? 1
+             : witnesses();
 }
 
 // A failure may be the path's doing, and the courier changes paths as failures mount. A visit has
@@ -209,7 +212,8 @@ Time Search::ask_seats(Tally tally, bool all) {
 void Search::ask(Asked& asked) {
   // Until some question has ended, a delay is likelier the stem's than the seats'.
   const auto has_ended = [](const Asked& one) { return one.tries > (one.waiting ? 1 : 0); };
-  const bool early = first_step_ || (!desperate_ && std::ranges::none_of(asked_, has_ended));
+  const bool early =
+      first_step_ || (context_.has_fixes && !desperate_ && std::ranges::none_of(asked_, has_ended));
   asked.in_reserve =
       early && !context_.request.needs_quorum() &&
       std::cmp_greater_equal(std::ranges::count_if(asked_, &Asked::waiting), votes_for_hint());
@@ -228,7 +232,7 @@ void Search::take(const NodeId& id, const std::optional<Bytes>& bytes) {
   Asked& asked = entry(id);
   asked.waiting = false;
   // A reserve that was not needed has not failed.
-  if (asked.in_reserve && !bytes && best_) asked.tries = 0;
+  if (context_.has_fixes && asked.in_reserve && !bytes && best_) asked.tries = 0;
   asked.again_at =
       context_.scheduler.now() + pause_after(asked.tries, kLongestPause, context_.random);
   const auto reply = bytes ? wire::decode<wire::DirectoryReply>(*bytes) : std::nullopt;
@@ -265,7 +269,8 @@ bool Search::consider(const wire::Shown& shown) {
                   read_descriptor(*descriptor, request.service, nullptr)};
   fetched.signer = descriptor->certificate.signer;
   fetched.announced = !ring().derived;
-  fetched.proven_generation = proven_generation(*descriptor, request.service);
+  if (context_.rings.has_proofs(ring().period))
+    fetched.proven_generation = proven_generation(*descriptor, request.service);
   fetched.is_private = fetched.reading == Reading(Unreadable::kKeyMissing);
   if (fetched.is_private && request.client_key) {
     fetched.reading = read_descriptor(*descriptor, request.service, &*request.client_key);

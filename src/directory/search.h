@@ -21,8 +21,8 @@ struct Fetched {
   // Not from a derived ring. A host moves to a late ring at once, and may count from 1 again there.
   bool announced = true;
   // The key generation that the owner has proven, or 0. Unlike the signer's, it compares across
-  // periods.
-  std::uint32_t proven_generation = 0;
+  // periods. Nothing in one that has no proofs.
+  std::optional<std::uint32_t> proven_generation;
   // Set once two directories have shown nothing later: when they were asked. Until then it may be
   // one seat's word for superseded keys.
   std::optional<Time> seconded;
@@ -105,6 +105,8 @@ struct SearchContext {
   LookupRequest request;
   // A search has had an answer, and should be stepped.
   Task on_answer;
+  // As the lookup began, so that it keeps to one set of rules.
+  bool has_fixes = rings.view().has_fixes();
 };
 
 // The part of a lookup that goes to one ring. It counts a seat only if it was sure, at this

@@ -23,7 +23,7 @@ class Classifier {
   Classifier(const RosterState& state, std::uint32_t least_guard_weight);
 
   // For a relay with no role. One that has a class keeps it and its colour. It is returned as it
-  // is if its relatives or its speed leave it no place.
+  // is if its relatives leave it no place, or the speed of one that has no class.
   RelayInfo place(RelayInfo relay, Colouring colouring = Colouring::kFree);
   // Whether each class has the unrelated relays that a network needs to open.
   bool complete() const;
@@ -43,6 +43,7 @@ class Classifier {
 
   Parameters parameters_;
   std::uint32_t least_guard_weight_;
+  bool keeps_slow_guards_;
   std::array<Tally, 3> tallies_;
   std::map<KinKey, Mask> groups_of_kin_;
 };

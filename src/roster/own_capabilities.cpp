@@ -3,6 +3,8 @@
 
 namespace lh {
 
-std::vector<NamedCapability> own_capabilities() { return {{Capability::kBase, "base"}}; }
+std::vector<NamedCapability> own_capabilities() {
+  return {{Capability::kBase, "base"}, {Capability::kFixes1, "fixes1"}};
+}
 
 }  // namespace lh

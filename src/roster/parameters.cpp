@@ -62,6 +62,7 @@ std::string format_value(ParameterKey key, std::optional<std::uint64_t> value) {
   if (key == kMostWeight) return fmt::format("{}kB/s", *value);
   if (key == kProbation) return format_duration(std::chrono::seconds(*value));
   if (!is_scheduled(key)) return std::to_string(*value);
+  if (*value == kAtFounding) return "founding";
   return *value == kSoon ? "soon" : format_time(time_from(*value));
 }
 

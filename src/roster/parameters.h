@@ -7,11 +7,14 @@ namespace lh {
 
 // In a motion, in place of a time: as early as is allowed.
 inline constexpr std::uint64_t kSoon = 0;
+// A time that is past by every clock. Only a network that has not yet opened can be given it.
+inline constexpr std::uint64_t kAtFounding = 1;
 
 // `kind` is kStart or kRequire.
 constexpr ParameterKey key_for(ParameterKey kind, Capability capability) {
   return static_cast<ParameterKey>(static_cast<unsigned>(kind) + static_cast<unsigned>(capability));
 }
+inline constexpr ParameterKey kStartOfFixes = key_for(ParameterKey::kStart, Capability::kFixes1);
 // Whether it is such a key, whose value is a time.
 bool is_scheduled(ParameterKey key);
 std::optional<Capability> required_by(ParameterKey key);

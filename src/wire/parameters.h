@@ -9,6 +9,8 @@ namespace lh {
 enum class Capability : std::uint8_t {
   // The protocol of release 0.4.0.
   kBase = 0,
+  // The fixes of 0.4.1 that show past a guard, or in an entry.
+  kFixes1 = 1,
 };
 inline constexpr std::uint8_t kMostCapabilities = 32;
 

@@ -35,7 +35,8 @@ def test_a_requirement_waits_for_the_relays_and_then_leaves_old_nodes_behind(lab
 
     relays = network.relays()
     upgrade(network, later, *relays[:6])
-    eventually(lambda: seen_by(old)["capabilities"] == {"base": 1, "31": 0.5}, "half the weight")
+    shares = {"base": 1, "fixes1": 1, "31": 0.5}
+    eventually(lambda: seen_by(old)["capabilities"] == shares, "half the weight")
     assert "90% is needed" in seen_by(voters[0])["held"][0]["why"]
     assert "require.31" not in seen_by(old)["parameters"]
 

@@ -80,6 +80,25 @@ TEST_F(VotedParameters, ATimeLeavesOriginsTimeToHearOfItAndIsThenFixed) {
   EXPECT_TRUE(has_started(roster().state(), kLater, earliest));
 }
 
+TEST_F(VotedParameters, ANewNetworkHasTheFixesFromItsFounding) {
+  grant(wire::Motion(default_motion(roster().state(), now_).value()));
+  EXPECT_TRUE(has_started(roster().state(), Capability::kFixes1, now_ - 24h));
+  EXPECT_FALSE(default_motion(roster().state(), now_));
+}
+
+TEST_F(VotedParameters, AnOpenNetworkGetsThemInAWeekUnlessThatIsVotedDown) {
+  RelayInfo founder = draw_relay(random_);
+  founder.relay_class = RelayClass::kVisible;
+  network_.extend(now_, {founder});
+  set(kStartOfFixes, kAtFounding);
+  grant(wire::Motion(default_motion(roster().state(), now_).value()));
+  EXPECT_FALSE(has_started(roster().state(), Capability::kFixes1, now_ + 163h));
+  EXPECT_TRUE(has_started(roster().state(), Capability::kFixes1, now_ + 169h));
+  set(kStartOfFixes, std::nullopt);
+  EXPECT_FALSE(voted_value(roster().state(), kStartOfFixes));
+  EXPECT_FALSE(default_motion(roster().state(), now_));
+}
+
 TEST_F(VotedParameters, ARelayThatIsTooOldStaysAGuardAndIsDrawnForNothing) {
   wire::Description relay = seasoned(5000);
   set(key_for(ParameterKey::kRequire, kLater), kSoon);

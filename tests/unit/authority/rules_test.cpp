@@ -609,7 +609,7 @@ TEST_F(PublicRules, AGuardWithTwoAddressesKeepsItsRoleAtAnyBandwidth) {
   EXPECT_TRUE(roster().find(id)->guard);
 }
 
-TEST_F(PublicRules, ASlowGuardCanLoseItsRoleByMoving) {
+TEST_F(PublicRules, ASlowGuardKeepsItsRoleWhenItMoves) {
   found_apart();
   wire::Description& guard = relays_.at(roster().pick(random_, Purpose::kGuard)->id);
   guard.bandwidth = 1;
@@ -617,7 +617,7 @@ TEST_F(PublicRules, ASlowGuardCanLoseItsRoleByMoving) {
   census_.enrol(guard);
   run(3s);
   ASSERT_EQ(roster().find(guard.id)->addresses, guard.addresses);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(roster().find(guard.id)->guard), "guard");
+  EXPECT_TRUE(roster().find(guard.id)->guard);
 }
 
 TEST_F(Rules, MotionsBarApproveAndSetFamilies) {

@@ -94,6 +94,26 @@ TEST_F(LaterKeys, ASureSeatThatLacksThemCannotMisleadAFirstVisit) {
   EXPECT_EQ(seen.seconded[0].digest, descriptor_digest(owners));
 }
 
+TEST(FirstLookup, AsksOneSeatAsTheLastReleaseDidUntilTheVotedStart) {
+  for (const bool has_fixes : {false, true}) {
+    Scene scene({.has_fixes = has_fixes});
+    const Bytes put = wire::encode<wire::DirectoryRequest>(wire::PutDescriptor{
+        false, seal_descriptor(scene.identity.public_key(), scene.delegation(scene.period()), 1,
+                               {{{.points = {ListedPoint()}}}}, {}, scene.random)});
+    for (const World::Node seat : scene.seats())
+      scene.directory(seat)->handle(put, [](const Bytes&) {});
+    scene.run(1s);
+    int asked = 0;
+    scene.fate = [&](const World::Message& message) {
+      return World::Fate{.back = message.kind == World::Kind::kGet ? ++asked * 100ms : 10ms};
+    };
+    const auto& seen = scene.look_up({scene.identity.public_key(), Lookup::Purpose::kHint});
+    scene.outcome(seen);
+    EXPECT_EQ(seen.took, has_fixes ? 210ms : 110ms);
+    EXPECT_EQ(seen.seconded.size(), 1U);
+  }
+}
+
 TEST_F(LaterKeys, TheSilenceOfTheOtherSeatsSecondsNothing) {
   supersede();
   scene.fate = [this](const World::Message& message) {

@@ -2,6 +2,7 @@
 #include "world.h"
 
 #include "roster/generation.h"
+#include "roster/parameters.h"
 #include "wire/codec.h"
 
 namespace lh {
@@ -22,6 +23,7 @@ World::World(const Options& options)
                             std::chrono::floor<std::chrono::milliseconds>(options.into_period);
   rosters_.push_back(std::make_shared<Roster>(RosterState{.parameters = network_.parameters}));
   std::vector<wire::Change> listings;
+  if (options.has_fixes) listings.emplace_back(wire::SetParameter{kStartOfFixes, kAtFounding});
   for (Node relay = 0; relay < options.relays; ++relay) {
     Machine& machine = nodes_[relay];
     nodes_[twin_of(relay)].id = machine.id = random.draw<NodeId>();

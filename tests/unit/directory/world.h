@@ -51,6 +51,7 @@ class World {
     std::uint64_t storage_limit = 1 << 24;
     // Relays take up no seat on an arc that the service is not on, to save time.
     bool only_service_arcs = false;
+    bool has_fixes = true;
   };
 
   explicit World(const Options& options);
