@@ -70,7 +70,7 @@ struct Vault {
     try {
       std::async(std::launch::async, [&] {
         write_as_owner_of(state);
-        wire::save(ledger_file, which);
+        which.save(ledger_file);
       }).get();
     } catch (const Error& error) {
       if (superseding) throw;

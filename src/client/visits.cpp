@@ -193,12 +193,11 @@ class Visits::Port final : public VisitPort {
       return *known;
     }
     if (!found.proven_generation) return found;
-    // Another host may have these keys without their proof.
-    if (known && known->signer == found.signer)
-      found.proven_generation = std::max(found.proven_generation, known->proven_generation);
     const std::uint32_t* latest = visits_.key_generations_.find(visitor_);
     if (latest != nullptr && found.proven_generation < *latest) {
-      found.reading = Unreadable::kBadDescriptor;
+      // A retirement needs no proof, since the identity key has signed it.
+      if (found.contents() == nullptr || !found.contents()->retirement)
+        found.reading = Unreadable::kBadDescriptor;
     } else if (found.proven_generation > 0) {
       visits_.key_generations_.put(visitor_, *found.proven_generation);
     }

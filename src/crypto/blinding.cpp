@@ -97,7 +97,7 @@ Delegation delegate(const IdentityKey& identity, Period period, std::chrono::sec
   Certificate certificate{{blinded.public_key()}, period, signer.public_key()};
   certificate.signature = blinded.sign(hash(kCertificateLabel, {signed_part(certificate)}).bytes);
   Delegation delegation{signer.seed(), certificate};
-  if (generation.number > 0) {
+  if (generation.number > 0 && generation.has_proofs) {
     delegation.proof = {generation.number,
                         identity.sign(kProofLabel, proven_part(generation.number, certificate))};
   }

@@ -9,8 +9,13 @@ struct KeyGeneration {
   std::uint32_t number = 0;
   // Random but for generation 0, so that a number which is used twice gives other keys.
   ByteArray<16> salt{};
+  // False if release 0.4.0 began it. Some of its hosts may then lack a proof, and visitors who had
+  // seen one would refuse them, so none is made. A file says which by its format.
+  bool has_proofs = true;
   LH_FIELDS(number, salt)
-  bool operator==(const KeyGeneration&) const = default;
+  bool operator==(const KeyGeneration& other) const {
+    return number == other.number && salt == other.salt;
+  }
 };
 
 // A generation's number plus a secret offset for the period, on a cycle. It orders the signing keys

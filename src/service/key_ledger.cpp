@@ -12,15 +12,34 @@ namespace {
 // Keys last to the end of a period, and descriptors a little longer.
 constexpr auto kAfterEnd = 48h;
 
+// For a generation with no proofs.
+struct FirstFormat {
+  static constexpr std::string_view kFormat = "key ledger 1";
+  KeyLedger ledger;
+  LH_FIELDS(ledger)
+};
+
+std::optional<KeyLedger> restore_any_format(const Path& file) {
+  auto first = wire::restore_if_in_format<FirstFormat>(file);
+  if (!first) return wire::restore<KeyLedger>(file);
+  first->ledger.terms.generation.has_proofs = false;
+  return first->ledger;
+}
+
 }  // namespace
 
 KeyLedger KeyLedger::load(const Path& file, const IdentityKey& identity) {
   const ByteArray<32> mark = derive(identity.seed(), "key ledger", {}).bytes;
-  auto ledger = wire::restore<KeyLedger>(file);
+  auto ledger = restore_any_format(file);
   if (!ledger || ledger->mark != mark) return {.mark = mark, .ends = {WallTime()}};
   if (ledger->ends.size() != std::size_t{ledger->terms.generation.number} + 1)
     wire::throw_damaged(file);
   return std::move(*ledger);
+}
+
+void KeyLedger::save(const Path& file) const {
+  const bool proves = terms.generation.number > 0 && terms.generation.has_proofs;
+  proves ? wire::save(file, *this) : wire::save(file, FirstFormat{*this});
 }
 
 void KeyLedger::supersede(const std::optional<wire::Retirement>& retirement, WallTime now,
@@ -41,6 +60,7 @@ void KeyLedger::supersede(const std::optional<wire::Retirement>& retirement, Wal
   const unsigned leap = retirement && !terms.retirement ? (most - apart) / 2 : 0;
   terms.generation.number += leap + 1;
   ends.resize(terms.generation.number + 1);
+  terms.generation.has_proofs = true;
   random.fill(terms.generation.salt);
   terms.retirement = retirement;
 }

@@ -7,7 +7,7 @@ namespace lh {
 
 // What has been signed with an identity key. It is kept beside that, as `keys/NAME.ledger`.
 struct KeyLedger {
-  static constexpr std::string_view kFormat = "key ledger 1";
+  static constexpr std::string_view kFormat = "key ledger 2";
 
   // Stands for the key, and does not give its address away once that is erased.
   ByteArray<32> mark{};
@@ -18,6 +18,8 @@ struct KeyLedger {
 
   // A blank one if the file is missing, or is of another key. Throws Error if it is damaged.
   static KeyLedger load(const Path& file, const IdentityKey& identity);
+  // Release 0.4.0 can read it until a later one has superseded. Throws Error.
+  void save(const Path& file) const;
 
   // Begins the next generation. Throws UsageError if that could not outrank all keys that still
   // work.

@@ -43,13 +43,19 @@ struct FirstFormat {
   }
 };
 
-// As 0.4.0 did.
+// As 0.4.0 did. Keys with no proofs are still stored so, and serve on its hosts.
 struct SecondFormat {
   static constexpr std::string_view kFormat = "signing keys 2";
   FirstFormat keys;
   KeyTerms terms;
   LH_FIELDS(keys, terms)
 };
+
+SecondFormat in_second_format(const SigningKeys& keys) {
+  SecondFormat stored{{keys.service, keys.period_length}, keys.terms};
+  for (const Delegation& each : keys.delegations) stored.keys.delegations.push_back({each});
+  return stored;
+}
 
 std::optional<SigningKeys> restore_any_format(const Path& file) {
   if (const auto first = wire::restore_if_in_format<FirstFormat>(file)) return first->with({});
@@ -92,8 +98,9 @@ std::optional<SigningKeys> SigningKeys::load(const Path& file) {
 }
 
 void SigningKeys::save(const Path& file) const {
-  Bytes body = wire::encode(*this);
-  Bytes whole = wire::frame_stored(kFormat, body);
+  const bool proves = delegations.front().proof.has_value();
+  Bytes body = proves ? wire::encode(*this) : wire::encode(in_second_format(*this));
+  Bytes whole = wire::frame_stored(proves ? kFormat : SecondFormat::kFormat, body);
   const bool created = export_file(file, whole);
   wipe(body);
   wipe(whole);

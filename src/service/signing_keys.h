@@ -16,8 +16,8 @@ struct KeyTerms {
   bool operator==(const KeyTerms&) const = default;
 };
 
-// What a host holds in place of an identity key that is kept offline: 169 bytes for each of a run
-// of periods, or 237 past generation 0.
+// What a host holds in place of an identity key that is kept offline: 168 bytes for each of a run
+// of periods, or 237 with a proof.
 struct SigningKeys {
   static constexpr std::string_view kFormat = "signing keys 3";
   static constexpr std::size_t kMostPeriods = 20'000;

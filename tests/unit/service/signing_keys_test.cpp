@@ -86,9 +86,32 @@ TEST_F(Signing, ALedgerIsForOneKey) {
   Random random(1);
   KeyLedger ledger = KeyLedger::load(folder / "a.ledger", identity);
   ledger.supersede(sign_retirement(identity, std::nullopt), now, random);
-  wire::save(folder / "a.ledger", ledger);
+  ledger.save(folder / "a.ledger");
   EXPECT_EQ(KeyLedger::load(folder / "a.ledger", identity).terms, ledger.terms);
   EXPECT_EQ(KeyLedger::load(folder / "a.ledger", IdentityKey(Secret())).terms, KeyTerms());
+}
+
+TEST_F(Signing, AGenerationThatTheLastReleaseBeganHasNoProofsAndKeepsItsFormats) {
+  const TempFolder folder;
+  const Path file = folder / "a.ledger";
+  Random random(1);
+  KeyLedger ledger = KeyLedger::load(file, identity);
+  const auto proves = [&](const std::string& ledger_format, const std::string& keys_format) {
+    ledger.save(file);
+    const Path out = folder / "a.signing";
+    remove_file(out);
+    SigningKeys::make(identity, 4h, now, kDay, KeyLedger::load(file, identity).terms).save(out);
+    EXPECT_TRUE(wire::stored_in_format(file, "key ledger " + ledger_format));
+    EXPECT_TRUE(wire::stored_in_format(out, "signing keys " + keys_format));
+    return SigningKeys::load(out).value().delegations.front().proof.has_value();
+  };
+  EXPECT_FALSE(proves("1", "2"));
+  ledger.supersede({}, now, random);
+  replace_file(file, wire::frame_stored("key ledger 1", wire::encode(ledger)));
+  ledger = KeyLedger::load(file, identity);
+  EXPECT_FALSE(proves("1", "2"));
+  ledger.supersede({}, now, random);
+  EXPECT_TRUE(proves("2", "3"));
 }
 
 TEST_F(Signing, NoGenerationBeginsThatLiveKeysWouldOutrank) {

@@ -98,11 +98,9 @@ struct StolenKeys : testing::TestWithParam<Way> {
   ServiceConfig give_keys(Member& host, const KeyTerms& terms) {
     const Acting acting(host.node);
     const WallTime now = client.process->wall();
-    SigningKeys keys = SigningKeys::make(*identity, cast.network.parameters.period, now,
-                                         periods_signed * cast.network.parameters.period, terms);
-    for (Delegation& each : keys.delegations) {
-      if (!signs_proofs) each.proof.reset();
-    }
+    const SigningKeys keys =
+        SigningKeys::make(*identity, cast.network.parameters.period, now,
+                          periods_signed * cast.network.parameters.period, terms);
     wire::save(service_file(kState, "site", ".signing"), keys);
     Tally& tally = &host == &thief ? at_thief : at_owner;
     const BuiltIn backend = [&tally](const auto&...) { return std::make_unique<Sink>(tally); };
@@ -177,8 +175,6 @@ struct StolenKeys : testing::TestWithParam<Way> {
   std::vector<std::unique_ptr<Call>> calls;
   bool sends_at_once = true;
   bool brings_key = true;
-  // Release 0.4.0 did not.
-  bool signs_proofs = true;
   Sink* last_opened = nullptr;
   std::vector<Failure> failures;
 };

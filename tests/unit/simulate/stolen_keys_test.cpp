@@ -112,19 +112,19 @@ TEST_P(StolenKeys, AStreamToTheThiefCanGoOnWhileTheSeatsAreSilent) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(at_client.open, 0), "at_client");
 }
 
-// A known issue: the promise is expected to fail.
-TEST_P(StolenKeysInShortPeriods, AVisitorCanRefuseKeysThatTheLastReleaseMade) {
+TEST_P(StolenKeysInShortPeriods, ARetirementWithNoProofReachesThoseWhoHaveSeenOne) {
   kill(thief);
   take_back();
   run_for(5s);
   visit(0);
-  signs_proofs = false;
-  take_back();
+  start(owner, [this] {
+    const Acting acting(owner.node);
+    return KeyTerms{{.number = 2, .has_proofs = false}, sign_retirement(*identity, std::nullopt)};
+  }());
   run_for(6min);
-  visit(1);
-  ASSERT_EQ(at_owner.bytes, 2U);
   visit(0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(at_owner.bytes, 3U), "at_owner");
+  ASSERT_EQ(failures.size(), 1U);
+  EXPECT_EQ(failures[0].fault, Fault::kRetired);
 }
 
 // A known issue: the promise is expected to fail.
