@@ -9,6 +9,6 @@
 **Fix.** Once the session's descriptor has expired, `not_found` ends it. Before that it does not: a starting host may have reached only one seat.
 
 **Cost.** A live host that cannot publish at all, from half a period before a rollover until an allowance after, loses its streams.
-A model tester showed that a long drain is such a case: `StolenKeysInShortPeriods.ADrainThatOutlastsTheLastDescriptorCanBeCutShort`. The visitor cannot take the host's word that it drains, since a thief would say so too. Untried: a draining host could go on publishing.
+[A long drain](long-drain-reset-at-rollover.md) was such a case.
 
 **Tests.** `KeysThatRunOut.EndASessionThatHasAStreamOpen`, `KeyWatchTest.AQuorumThatHasNothingEndsItOnceItsDescriptorHasExpired`.

@@ -16,6 +16,10 @@ wire::Minute expiry_from(WallTime now) {
   return std::chrono::ceil<wire::Minute::duration>(now + Membership::kSilentEntryLife);
 }
 
+bool may_serve(const Sibling& sibling) {
+  return sibling.liveness != Liveness::kSilent && !is_leaving(sibling.priority);
+}
+
 bool keeps_descriptor(const Sibling& sibling) {
   return sibling.liveness == Liveness::kAlive && sibling.serving && sibling.publishing;
 }
@@ -424,13 +428,12 @@ void Membership::decide() {
   ++edition_;
 }
 
+bool Membership::is_last() const { return !any_of(siblings_, may_serve); }
+
 bool Membership::handed_over() const {
-  const auto may_serve = [](const Sibling& sibling) {
-    return sibling.liveness != Liveness::kSilent && !is_leaving(sibling.priority);
-  };
-  return !any_of(siblings_, may_serve) || any_of(siblings_, [&](const Sibling& sibling) {
-    return may_serve(sibling) && sibling.serving && sibling.confirmed >= claimed_at_;
-  });
+  return is_last() || any_of(siblings_, [&](const Sibling& sibling) {
+           return may_serve(sibling) && sibling.serving && sibling.confirmed >= claimed_at_;
+         });
 }
 
 // Before it publishes. One that it will displace must know of it, in case it then dies, and one

@@ -123,6 +123,8 @@ class Membership {
   bool introduced() const { return listed_ || introduced_; }
   // For one that is leaving: another serves, or none is left that might.
   bool handed_over() const;
+  // Every other instance is silent or leaving.
+  bool is_last() const;
   // Where its revocations are not known to hold: the instances that lack them, and the hosts,
   // however long gone, that have not stored them.
   struct Unconfirmed {

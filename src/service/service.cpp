@@ -104,21 +104,28 @@ bool Service::has_descriptor() const {
   return membership_.may_publish() && !points_.listed().empty();
 }
 
+// Its visitors would take it for one whose keys have run out, if no later period listed it.
+bool Service::drains_alone() const {
+  return stopping_ && !shut_ && sessions_.has_streams() && membership_.is_last() &&
+         origin_.roster().has_fixes();
+}
+
 Publisher::Options Service::publishing() {
-  return {.service = key(),
-          .delegation =
-              [this](Period period) {
-                return identity_.delegation(period, origin_.roster()->parameters().period);
-              },
-          .courier = [this] { return couriers_.for_publication(); },
-          .may_revise = [this] { return retirement() || membership_.may_publish(); },
-          .superseded_by =
-              [this](const wire::Descriptor& rival) {
-                return !retires_for_it(rival) &&
-                       siblings_.note_signer(rival.certificate.signer, rival.certificate.period);
-              },
-          .merge = [this](const wire::Descriptor& shown) { return merge(shown); },
-          .online = [this] { return !origin_.trouble(colour_of(key())); }};
+  return {
+      .service = key(),
+      .delegation =
+          [this](Period period) {
+            return identity_.delegation(period, origin_.roster()->parameters().period);
+          },
+      .courier = [this] { return couriers_.for_publication(); },
+      .may_revise = [this] { return retirement() || membership_.may_publish() || drains_alone(); },
+      .superseded_by =
+          [this](const wire::Descriptor& rival) {
+            return !retires_for_it(rival) &&
+                   siblings_.note_signer(rival.certificate.signer, rival.certificate.period);
+          },
+      .merge = [this](const wire::Descriptor& shown) { return merge(shown); },
+      .online = [this] { return !origin_.trouble(colour_of(key())); }};
 }
 
 void Service::configure(const Identity& identity, const ServiceConfig& config) {
@@ -258,6 +265,10 @@ void Service::follow_readers() {
 }
 
 void Service::update_descriptor() {
+  if (drains_alone()) {
+    if (publisher_.stopped()) return publisher_.set_contents(membership_.contents(), admitted_);
+    return publisher_.amend(membership_.contents(), admitted_);
+  }
   if (siblings_.superseded() ||
       (membership_.role() == Role::kStandingBy && !membership_.may_publish() && !retirement())) {
     if (!publisher_.stopped()) publisher_.stop();
@@ -349,6 +360,8 @@ void Service::wake() {
 }
 
 void Service::publish(std::function<void(std::optional<Acknowledgement>)> done) {
+  // What it publishes then leads no visitor here.
+  if (drains_alone()) return done(std::nullopt);
   publisher_.publish_now(std::move(done));
 }
 

@@ -126,6 +126,7 @@ class Service {
   const std::optional<wire::Retirement>& retirement() const { return identity_.terms().retirement; }
   LoopCommons& loops() const { return *commons_.sessions.servers.commons; }
   bool has_descriptor() const;
+  bool drains_alone() const;
   void shut();
   Publisher::Options publishing();
   void note_publisher(const DescriptorContents* shown);

@@ -127,13 +127,46 @@ TEST_P(StolenKeysInShortPeriods, ARetirementWithNoProofReachesThoseWhoHaveSeenOn
   EXPECT_EQ(failures[0].fault, Fault::kRetired);
 }
 
-// A known issue: the promise is expected to fail.
-TEST_P(StolenKeysInShortPeriods, ADrainThatOutlastsTheLastDescriptorCanBeCutShort) {
-  visit(0, true);
-  ASSERT_EQ(at_client.open, 1);
-  thief.process->defer([this] { inside<Host>(thief).drain(20min, [] {}); });
+struct LongDrain : StolenKeysInShortPeriods {
+  LongDrain() {
+    thief.node.sabotage.ignores_descriptors = false;
+    visit(0, true);
+    drain(thief);
+  }
+  static void drain(Member& host) {
+    host.process->defer([&host] { inside<Host>(host).drain(25min, [] {}); });
+  }
+};
+
+TEST_P(LongDrain, KeepsItsStreamsAndIsOfflineForOthers) {
   run_for(8min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(at_client.open, 1), "at_client");
+  EXPECT_EQ(at_client.open, 1);
+  visit(1);
+  ASSERT_EQ(failures.size(), 1U);
+  EXPECT_EQ(failures[0].fault, Fault::kOffline);
+}
+
+TEST_P(LongDrain, LetsASuccessorServeAndOutlastsIt) {
+  run_for(4min);
+  start(owner, {});
+  run_for(15s);
+  for (std::uint8_t who = 1; who <= 6; ++who) {
+    visit(who);
+    run_for(30s);
+  }
+  EXPECT_EQ(at_owner.bytes, 6U);
+  kill(owner);
+  run_for(8min);
+  EXPECT_EQ(at_client.open, 1);
+}
+
+TEST_P(LongDrain, KeepsItsStreamsBesideAnother) {
+  start(owner, {});
+  run_for(15s);
+  visit(1, true);
+  drain(owner);
+  run_for(8min);
+  EXPECT_EQ(at_client.open, 2);
 }
 
 struct KeysThatRunOut : StolenKeys {
@@ -261,6 +294,7 @@ TEST_P(KeysThatStandInShortPeriods, EitherOfTwoHostsThatWereRetiredApartKeepsThe
 auto every_way() { return testing::Values(Way::kPlain, Way::kRiding, Way::kPrivate, Way::kShared); }
 INSTANTIATE_TEST_SUITE_P(EveryWay, StolenKeys, every_way());
 INSTANTIATE_TEST_SUITE_P(EveryWay, StolenKeysInShortPeriods, every_way());
+INSTANTIATE_TEST_SUITE_P(EveryWay, LongDrain, every_way());
 INSTANTIATE_TEST_SUITE_P(EveryWay, KeysThatRunOut, every_way());
 INSTANTIATE_TEST_SUITE_P(EveryWay, OwnKeys, every_way());
 INSTANTIATE_TEST_SUITE_P(OneWay, KeysThatStand, testing::Values(Way::kPlain));

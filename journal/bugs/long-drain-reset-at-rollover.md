@@ -1,0 +1,13 @@
+# A long drain was cut when the host's last descriptor expired
+
+**Found by** a model tester. It came of [an earlier fix](expired-keys-keep-serving.md).
+
+**How it showed.** With periods of 60 s, a visitor reset its stream 62 to 151 s into a lone host's `--drain 10m`.
+
+**Cause.** A draining host stopped publishing, and so looked like one whose keys had run out. The visitor cannot take its word that it drains, since a thief would say so too.
+
+**Fix.** While it has streams and no other instance may serve, it goes on publishing, with itself listed as leaving. Only valid keys can do that. New visitors get `offline`.
+
+**Cost.** Such a host goes on auditing its seats.
+
+**Tests.** `LongDrain.*`.
