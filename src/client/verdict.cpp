@@ -14,6 +14,7 @@ constexpr int kPatiencesBeforeError = 16;
 
 Fault fault_of(Unreadable why) {
   if (why == Unreadable::kKeyMissing) return Fault::kKeyMissing;
+  if (why == Unreadable::kTooOld) return Fault::kOffline;
   if (why == Unreadable::kTooNew) return Fault::kUpgrade;
   return why == Unreadable::kKeyRejected ? Fault::kKeyRejected : Fault::kBadDescriptor;
 }

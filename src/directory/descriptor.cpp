@@ -182,6 +182,26 @@ std::optional<Body> open_body(const wire::Descriptor& descriptor, const Secret& 
   return wire::decode_padded<Body>(*plain);
 }
 
+struct OldLocked {
+  DhPublic ephemeral;
+  std::vector<ByteArray<32>> entries;
+  Bytes points;
+  LH_FIELDS(ephemeral, entries, points)
+};
+
+// Release 0.3.0's.
+struct OldBody {
+  ByteArray<16> mark{};
+  wire::OneOf<wire::Kind<0, std::vector<ByteArray<80>>>, wire::Kind<1, OldLocked>> points;
+  LH_FIELDS(mark, points)
+};
+
+Unreadable why_no_body(const wire::Descriptor& descriptor, const Secret& key) {
+  const auto plain = box::open(key, descriptor.sealed);
+  return plain && wire::decode_padded<OldBody>(*plain) ? Unreadable::kTooOld
+                                                       : Unreadable::kBadDescriptor;
+}
+
 // Fills a descriptor of that shape, less the last zero, which `open_body` puts back.
 std::optional<Bytes> pad_body(const Body& body, const wire::Descriptor& unsealed,
                               const Shape& shape) {
@@ -256,7 +276,7 @@ Reading read_descriptor(const wire::Descriptor& descriptor, const ServiceKey& se
                         const DhKey* client) {
   const Secret key = body_key(service, descriptor);
   auto body = open_body(descriptor, key);
-  if (!body) return Unreadable::kBadDescriptor;
+  if (!body) return why_no_body(descriptor, key);
   if (!body->extensions.understood()) return Unreadable::kTooNew;
   if (const auto* retirement = std::get_if<wire::Retirement>(&body->instances)) {
     if (!verify(service, kRetirementLabel, wire::encode(retirement->moved_to),

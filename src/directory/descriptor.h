@@ -60,7 +60,14 @@ Bytes seal_descriptor(const ServiceKey& service, const Delegation& delegation, R
                                                                Period period);
 Digest descriptor_digest(ByteSpan bytes);
 
-enum class Unreadable : std::uint8_t { kBadDescriptor, kKeyMissing, kKeyRejected, kTooNew };
+enum class Unreadable : std::uint8_t {
+  kBadDescriptor,
+  kKeyMissing,
+  kKeyRejected,
+  kTooNew,
+  // Release 0.3.0 sealed it, whose hosts can reach no relay of a later one.
+  kTooOld,
+};
 using Reading = std::variant<DescriptorContents, Unreadable>;
 
 // For a descriptor that has passed `check_descriptor`. `client` is needed for a private service.

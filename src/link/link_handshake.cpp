@@ -6,6 +6,10 @@ namespace {
 constexpr std::size_t kReplySize =
     noise::kReplyOverhead + noise::kKemReplyOverhead + wire::kLinkAnswerSize;
 
+// Release 0.3.0 sends its version, and then whether it names itself.
+constexpr std::uint8_t kOldVersion = 3;
+constexpr std::array<std::size_t, 2> kOldGreetingSizes{1250, 1330};
+
 Bytes prologue(const NodeId& responder) {
   Bytes bytes = copy_of(bytes_of(wire::kLinkPrologue));
   append(bytes, responder.bytes);
@@ -73,7 +77,19 @@ void LinkHandshake::read_greeting() {
     case wire::LinkPattern::kNamed:
       return receive(kCommon + noise::kIkOverhead, [this] { answer(noise::Pattern::kIk); });
   }
+  if (received_[0] == kOldVersion) return receive(2, [this] { read_old_greeting(); });
   finish(std::nullopt);
+}
+
+// That release takes one byte for the responder's version. It is sent only after a whole greeting,
+// so a prober gets it for no less than a refusal.
+void LinkHandshake::read_old_greeting() {
+  if (received_[1] >= kOldGreetingSizes.size()) return finish(std::nullopt);
+  receive(kOldGreetingSizes.at(received_[1]), [this] {
+    mismatch_ = wire::Versions{kOldVersion, kOldVersion};
+    send(ByteArray<1>{kOldVersion + 1});
+    finish(std::nullopt);
+  });
 }
 
 void LinkHandshake::answer(noise::Pattern pattern) {

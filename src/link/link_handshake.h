@@ -51,6 +51,7 @@ class LinkHandshake {
   void greet(const NodeId& peer);
   void read_reply(const noise::Initiator& initiator);
   void read_greeting();
+  void read_old_greeting();
   void answer(noise::Pattern pattern);
   bool agrees_with(wire::Versions theirs);
   // Runs `then` once `size` bytes in all have arrived.

@@ -38,6 +38,16 @@ def test_both_ends_of_a_link_with_no_common_version_say_which_to_upgrade(lab):
     assert any(said in node.log.read_text() for node in network.authorities())
 
 
+def test_a_caller_of_release_030_is_told_the_version_and_logged(lab):
+    authority = lab.network().authorities()[0]
+    for named, size in ((0, 1250), (1, 1330)):
+        with socket.create_connection(("127.0.0.1", authority.port), 30) as stream:
+            stream.sendall(bytes([3, named]) + os.urandom(size - 2))
+            assert stream.makefile("rb").read() == b"\4"
+    said = "a caller speaks version 3 of the protocol and this node speaks version 4: upgrade it"
+    eventually(lambda: said in authority.log.read_text())
+
+
 class Downgrader:
     """An upstream proxy that, while `lowering` says where, turns a highest version 5 into 4."""
 

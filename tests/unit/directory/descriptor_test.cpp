@@ -56,6 +56,21 @@ TEST_F(DescriptorTest, ComesInTwoSizes) {
   }
 }
 
+TEST_F(DescriptorTest, OneThatAnEarlierReleaseSealedIsOldAndNotBad) {
+  wire::Descriptor descriptor = check(seal({})).value();
+  const auto read_with = [&](std::uint8_t kind) {
+    // The host's mark, the kind, a count and one point.
+    Bytes body(16 + 2 + 80, 0x90);
+    body[16] = kind;
+    body[17] = 1;
+    body.resize(500);
+    descriptor.sealed = box::seal(body_key(descriptor), body);
+    return read_descriptor(descriptor, identity.public_key(), nullptr);
+  };
+  EXPECT_EQ(read_with(0), Reading(Unreadable::kTooOld));
+  EXPECT_EQ(read_with(2), Reading(Unreadable::kBadDescriptor));
+}
+
 TEST_F(DescriptorTest, ProvesItsKeyGenerationAndStaysSmall) {
   const ServiceKey service = identity.public_key();
   const auto sealed_by = [&](const Delegation& keys, std::size_t points, const Readers& readers) {
