@@ -21,6 +21,9 @@ constexpr Duration kIdleAfter = 10s;
 constexpr Duration kYoungRoster = 10min;
 // Two round trips of a very long line. By then a crowd has spent half of what its dials would cost.
 constexpr Duration kFirstDialInCrowd = 1s;
+// Between pings to a guard that is marked down.
+constexpr Duration kLeastMarkedGap = 1s;
+constexpr Duration kLongestMarkedGap = 8s;
 
 }  // namespace
 
@@ -155,6 +158,32 @@ void GuardWatch::check(const NodeId& guard) {
   const auto quiet = links_.quiet_for(guard);
   if (health_.contains(guard)) return;
   if (quiet ? quiet >= links_.round_trip(guard) : !rest_before_dial(guard)) probe(guard);
+}
+
+bool GuardWatch::is_marked_and_linked(const NodeId& guard) const {
+  const RelayInfo* relay = find(guard);
+  return relay != nullptr && !relay->up() && links_.quiet_for(guard);
+}
+
+void GuardWatch::watch_marked() {
+  for (const Colour colour : {Colour::kAmber, Colour::kBlue}) {
+    for (const auto& pin : pinned(colour).pins) {
+      if (is_marked_and_linked(pin.id) && !marked_.contains(pin.id)) watch_marked(pin.id);
+    }
+  }
+}
+
+// By a clock of its own, since a guard of the other colour can choose when an entry comes.
+void GuardWatch::watch_marked(const NodeId& guard) {
+  Timer& timer = marked_.try_emplace(guard, scheduler_).first->second;
+  timer.start(random_.between(kLeastMarkedGap, kLongestMarkedGap), [this, guard] {
+    if (!is_marked_and_linked(guard)) {
+      marked_.erase(guard);
+      return;
+    }
+    watch_marked(guard);
+    if (links_.quiet_for(guard) >= kLeastMarkedGap) check(guard);
+  });
 }
 
 void GuardWatch::rest_if_unlinked() {

@@ -44,6 +44,9 @@ class GuardWatch {
   // Pings it, unless it has just been heard. If its link is gone, an idle client first rests for up
   // to the spread, since a restart of relays closes every client's links at the same moment.
   void check(const NodeId& guard);
+  // Checks the quiet links of guards that are marked down, from now on. A dead one that was kept
+  // would be deep in TCP's back-off when its guard returns.
+  void watch_marked();
   // No guard of this colour should be dialled until then.
   Time resting_until(Colour colour) const {
     return rests_.at(static_cast<std::size_t>(colour)).until;
@@ -104,6 +107,8 @@ class GuardWatch {
   bool is_spared(const RelayInfo& guard) const;
   void rest_if_unlinked();
   [[nodiscard]] bool rest_before_dial(const NodeId& guard);
+  bool is_marked_and_linked(const NodeId& guard) const;
+  void watch_marked(const NodeId& guard);
   void probe(const NodeId& guard);
   void try_standby(Colour colour);
   void outrun(Colour colour, Duration round_trip);
@@ -123,6 +128,7 @@ class GuardWatch {
   std::set<NodeId> cut_off_;
   StallCheck stalls_{scheduler_, links_};
   std::map<NodeId, Timer> passed_over_;
+  std::map<NodeId, Timer> marked_;
   std::uint32_t capacity_ = 0;
   mutable std::map<NodeId, std::uint32_t> first_weights_;
   std::array<Rest, 2> rests_;

@@ -138,7 +138,7 @@ Origin::Origin(Loop& loop, Options options)
   };
   subscription_ = roster_.subscribe([this] {
     review();
-    check_marked_guards();
+    guards_.watch_marked();
   });
   review_soon();
   tick_.start(kTick, [this] { tick(); });
@@ -278,18 +278,6 @@ void Origin::revise() {
   }
   leave_banned_relays();
   check_ready();
-}
-
-// So that a dead link is given up. Kept, it would be deep in TCP's back-off when its guard returns.
-// Only the roster prompts this: a visitor can time a review.
-void Origin::check_marked_guards() {
-  for (const Colour colour : kColours) {
-    for (const auto& pin : guards_.pinned(colour).pins) {
-      const RelayInfo* guard = guards_.find(pin.id);
-      if (guard != nullptr && !guard->up() && links_.quiet_for(pin.id) > kTick)
-        guards_.check(pin.id);
-    }
-  }
 }
 
 void Origin::record_unfit_pins() {

@@ -168,7 +168,6 @@ class Origin {
   bool is_sound(Colour colour, const Circuit& circuit) const;
   Pins::Needs needs() const;
   void leave_banned_relays();
-  void check_marked_guards();
   void record_unfit_pins();
   std::string with_advice(const std::string& trouble) const;
   void review();

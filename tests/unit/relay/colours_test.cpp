@@ -107,6 +107,21 @@ TEST_F(ColoursTest, AVisitorCannotMakeAHostCallOnItsOtherGuard) {
   EXPECT_EQ(blue_.heard, 0);
 }
 
+TEST_F(ColoursTest, AnEntryFromOneColourTimesNoPingToAMarkedGuardOfTheOther) {
+  // Only the host gets these entries, so its blue guard passes none on.
+  host_->roster().adopt(network_.extend(loop_.wall(), {wire::MarkDown{nodes_[1]->peer.id}}));
+  constexpr int kEntries = 20;
+  int prompt = 0;
+  for (int entry = 0; entry < kEntries; ++entry) {
+    run_for(loop_, 2s);
+    const int before = blue_.heard;
+    host_->roster().adopt(network_.extend(loop_.wall()));
+    run_for(loop_, 50ms);
+    prompt += blue_.heard > before ? 1 : 0;
+  }
+  EXPECT_LT(prompt, kEntries / 2);
+}
+
 TEST_F(ColoursTest, AQuietHostListensToItsVanguardAndAsksNothing) {
   const Stem point = host_->stem(Colour::kAmber);
   run_for(loop_, 3s);
