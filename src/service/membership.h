@@ -94,6 +94,10 @@ class Membership {
   void drop_expired(WallTime now);
 
   Role role() const { return role_; }
+  // It has yet to serve or stand by, and was not asked to displace any host.
+  bool is_newcomer() const {
+    return starting_ && !replaces_ && precedence_ != Precedence::kTakeOver;
+  }
   const Instance& self() const { return self_; }
   const std::map<InstanceId, Sibling>& siblings() const { return siblings_; }
   // Those that it has taken for its own dead runs. If this host is a clone of a whole disk, one may

@@ -9,6 +9,8 @@ using Miss = Knocker::Miss;
 constexpr double kToSibling = 8;
 // A visitor that has turned from a frozen host is then still served within 3 s.
 constexpr Duration kLeastPatience = 1500ms;
+// No visitor has turned to a host that is starting, so it can afford to be surer.
+constexpr Duration kNewcomersPatience = 3s;
 constexpr int kRoutinePatiences = 5;
 constexpr Duration kPause = 1s;
 // Longer than it takes to notice that its own line is out.
@@ -112,6 +114,9 @@ void SiblingCheck::review(bool by_word) {
                          .urgent = kind_ == Kind::kUrgent,
                          .strained = origin_.strained(colour_),
                          .patience = patience()};
+  if (membership_.is_newcomer() && id_.host != membership_.self().id.host &&
+      origin_.roster().has_fixes())
+    evidence.patience = std::max(evidence.patience, kNewcomersPatience);
   for (const Try& at : tries_) {
     if (at.knocker && at.knocker->has_reached_point()) note_point_reached();
     evidence.gone += at.last == Miss::kGone ? 1 : 0;

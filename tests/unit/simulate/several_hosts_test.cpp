@@ -37,10 +37,19 @@ count = 2
 delay_ms = 150
 )";
 
+// So near that a host has only its least patience.
+constexpr std::string_view kNearNetwork = R"(
+duration_s = 600
+warm_up_s = 30
+lead_in_s = 0
+machines = [{name = "network", count = 4, authorities = 1, relays = 24, delay_ms = 1},
+            {name = "near", count = 2, delay_ms = 1}, {name = "also", count = 2, delay_ms = 1}]
+)";
+
 class Schedule {
  public:
-  explicit Schedule(std::uint64_t seed)
-      : cast_(Scenario::parse(kNetwork, "network"), seed), dice_(seed, 1U << 20) {
+  explicit Schedule(std::uint64_t seed, std::string_view network = kNetwork)
+      : cast_(Scenario::parse(network, "network"), seed), dice_(seed, 1U << 20) {
     cast_.fabric.run_until(cast_.zero);
     const Acting acting(cast_.members.front().node);
     while (keys_.size() < kKeys) keys_.push_back(Secret::generate());
@@ -91,6 +100,27 @@ class Schedule {
     std::size_t most = 0;
     for (std::size_t key = 0; key < kKeys; ++key) most = std::max(most, serving(key).size());
     return most;
+  }
+
+  // Whether a second host serves at all, if the first pauses as it starts.
+  bool second_serves_during_pause(Duration span) {
+    start(*hosts_[0], Precedence::kNewcomer);
+    run_for(30s);
+    Member& second = cast_.add(*cast_.machines[0][0], 0, Role::kHost);
+    hosts_[0]->process->freeze(true);
+    start(second, Precedence::kNewcomer);
+    const auto any = [&](const auto& holds) {
+      Host& host = inside<Host>(second);
+      return std::ranges::any_of(host.names(),
+                                 [&](const auto& name) { return holds(host.require(name)); });
+    };
+    run_for(10ms);
+    while (!any([](const Service& it) { return !it.membership().siblings().empty(); }))
+      run_for(10ms);
+    run_for(span);
+    const bool serves = any(std::mem_fn(&Service::serving));
+    hosts_[0]->process->freeze(false);
+    return serves;
   }
 
   // Whether a host that is cut off takes its standby for silent.
@@ -319,6 +349,11 @@ TEST(SeveralHosts, ACloneThatStartsWhileTheOriginalIsCutOffDoesNotGoOnServingBes
     Schedule schedule(setting("LH_FIRST_SEED", 1));
     EXPECT_EQ(schedule.clone_during_cut(cut), 1U) << cut / 1s << " s\n" << schedule.story;
   }
+}
+
+TEST(SeveralHosts, ASecondHostGivesTheFirstThreeSeconds) {
+  Schedule schedule(setting("LH_FIRST_SEED", 1), kNearNetwork);
+  EXPECT_FALSE(schedule.second_serves_during_pause(2900ms)) << schedule.story;
 }
 
 TEST(SeveralHosts, AHostThatIsCutOffDoesNotFindItsStandbySilent) {
