@@ -21,9 +21,10 @@ constexpr Duration kIdleAfter = 10s;
 constexpr Duration kYoungRoster = 10min;
 // Two round trips of a very long line. By then a crowd has spent half of what its dials would cost.
 constexpr Duration kFirstDialInCrowd = 1s;
-// Between pings to a guard that is marked down.
+// Between looks at a guard that is marked down, and how long its link must be quiet for a ping.
 constexpr Duration kLeastMarkedGap = 1s;
 constexpr Duration kLongestMarkedGap = 8s;
+constexpr Duration kMarkedQuiet = 5s;
 
 }  // namespace
 
@@ -182,7 +183,7 @@ void GuardWatch::watch_marked(const NodeId& guard) {
       return;
     }
     watch_marked(guard);
-    if (links_.quiet_for(guard) >= kLeastMarkedGap) check(guard);
+    if (links_.quiet_for(guard) > kMarkedQuiet) check(guard);
   });
 }
 

@@ -110,10 +110,10 @@ TEST_F(ColoursTest, AVisitorCannotMakeAHostCallOnItsOtherGuard) {
 TEST_F(ColoursTest, AnEntryFromOneColourTimesNoPingToAMarkedGuardOfTheOther) {
   // Only the host gets these entries, so its blue guard passes none on.
   host_->roster().adopt(network_.extend(loop_.wall(), {wire::MarkDown{nodes_[1]->peer.id}}));
-  constexpr int kEntries = 20;
+  constexpr int kEntries = 8;
   int prompt = 0;
   for (int entry = 0; entry < kEntries; ++entry) {
-    run_for(loop_, 2s);
+    run_for(loop_, 5500ms);
     const int before = blue_.heard;
     host_->roster().adopt(network_.extend(loop_.wall()));
     run_for(loop_, 50ms);
