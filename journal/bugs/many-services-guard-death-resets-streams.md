@@ -9,5 +9,6 @@
 **Fix.** The line has ranks: services with open streams, then those lately visited, then the rest.
 
 **Cost.** Idle services wait behind those in use, and can still be `offline` meanwhile: 9 of 45 visits in the first 45 s of that case.
+So one who has an address can tell, at a guard's death, whether that service was in use. No order hides that and keeps the streams, where the line cannot bring all back in time. A visitor cannot cause the death, and learns nothing of the guard.
 
 **Test.** `PointSetTest.ServicesWithStreamsAreMendedFirstAndThenThoseLatelyVisited`

@@ -9,5 +9,6 @@
 **Fix.** The guide, and `sign` itself, say to back it up each time. A command that supersedes says what its dates rest on.
 
 **What cannot be mended.** A vault restored from before a renewal is the same, byte for byte, as one that never made it. Renewing is offline, so nothing else has a record.
+The seized host could publish its keys' end, but a thief would leave that out. The only safe bound is the longest renewal, 20,000 periods, which is nine years. So it stays a known issue: `test_a_restored_vault_knows_when_stolen_keys_end`.
 
 **Test.** `test_later_keys_take_an_address_back_and_a_retirement_ends_it`.

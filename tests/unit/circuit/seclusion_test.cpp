@@ -301,6 +301,31 @@ TEST_F(SeclusionTest, ABarOutlastsTheRosterThatBroughtIt) {
   EXPECT_TRUE(loop_.dialled.contains(barred.addresses.at(0)));
 }
 
+// A known issue: the promise is expected to fail.
+TEST_F(SeclusionTest, ADiskThatRecordsNothingCanForgetABar) {
+  start(Origin::Kind::kHost);
+  loop_.advance(1s);
+  const PinnedRelays::Pin barred = stored().guards[0].pins[0];
+  const TempFolder before;
+  std::filesystem::copy(state_ / "", before.path());
+  TestNetwork later = network_;
+  origin_->roster().adopt(later.extend(loop_.wall(), {Ruling{.id = barred.id, .barred = true}}));
+  loop_.advance(1s);
+  origin_.reset();
+  std::filesystem::remove_all(state_ / "");
+  std::filesystem::copy(before.path(), state_ / "");
+  loop_.dialled.clear();
+  start(Origin::Kind::kHost);
+  loop_.advance(1min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(loop_.dialled.contains(barred.addresses.at(0))), "barred");
+}
+
+// A known issue: the promise is expected to fail.
+TEST_F(SeclusionTest, WhoeverBlocksAClientsGuardsCanSoonMakeItDialOthers) {
+  restart_client_after(10min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(outsiders_in(3min).empty()), "outsiders_in");
+}
+
 using VisitCircuitsTest = SeclusionTest;
 
 TEST_F(VisitCircuitsTest, AServiceThatKeepsAVisitAndItsResumesTryingIsShownFiveMiddles) {
