@@ -45,7 +45,7 @@ void LinePace::renew_batch() {
   batch_ = std::min(batch_, std::max(kFirstBatch, 2 * begun_));
   if (now >= batch_began_ + kQueueRemembered) {
     batch_ = kFirstBatch;
-    standing_.reset();
+    standing_ = {};
   }
   begun_ = 0;
   batch_began_ = now;
@@ -68,8 +68,8 @@ void LinePace::ask() {
 
 void LinePace::hear(Duration queued) {
   echoes_.renew();
-  if (standing_ || batch_ == 1) standing_ = std::min(queued, standing_.value_or(queued));
-  const Duration own = queued - standing_.value_or(0s);
+  standing_ = batch_ == 1 ? queued : std::min(queued, standing_);
+  const Duration own = queued - standing_;
   const double growth = in_seconds(kMostQueue) / in_seconds(std::max(own, kMostQueue / 2));
   batch_ =
       std::clamp<std::size_t>(std::lround(static_cast<double>(batch_) * growth), 1, kMostBatch);

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <list>
-#include <optional>
 
 #include "base/scheduler.h"
 
@@ -57,8 +56,8 @@ class LinePace {
   std::size_t batch_ = kFirstBatch;
   std::size_t begun_ = 0;
   Time batch_began_ = Time::min();
-  // The queue that was left with one visit at a time, which is therefore other traffic's.
-  std::optional<Duration> standing_;
+  // The queue that was last left with one visit at a time, which is therefore other traffic's.
+  Duration standing_{};
   // It runs from when a visit has to wait until an echo comes.
   Timer ask_{scheduler_};
   // Of the echoes behind this batch.

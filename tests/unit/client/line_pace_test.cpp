@@ -87,6 +87,19 @@ TEST_F(LinePaceTest, AQueueThatOthersKeepFullIsAllowedFor) {
   EXPECT_EQ(begun.size(), 40U);
 }
 
+// As when an upload stops with its guard, and then resumes.
+TEST_F(LinePaceTest, SoIsOneThatEmptiesAndFillsAgain) {
+  cost = 100ms;
+  standing = 1s;
+  start(150, true);
+  clock.advance(5s);
+  standing = 0s;
+  clock.advance(2s);
+  standing = 550ms;
+  clock.advance(38s);
+  EXPECT_EQ(begun.size(), 150U);
+}
+
 TEST_F(LinePaceTest, SessionsGoFirstInOrderAndThenTheNewestVisit) {
   start(8);
   begun.clear();
