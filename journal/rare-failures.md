@@ -33,4 +33,4 @@ nodes each have a session, while all the tests' hosts, clients and backends shar
 ## What is left
 
 The thin line's test still failed once in 288 runs, with `timeout` at 29 s where it wants an answer or `busy`.
-With 20 runs at once on six busy cores it failed once in 80. It is a known issue, and the cause is not traced.
+With 20 runs at once on six busy cores it failed once in 80. The cause was [the host's own test of its standby](bugs/host-floods-its-thin-line.md).

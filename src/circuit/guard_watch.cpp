@@ -348,9 +348,12 @@ void GuardWatch::outrun(Colour colour, Duration round_trip) {
     const RelayInfo* relay = find(pin.id);
     if (relay == nullptr || !is_overdue(pin.id) || stalls_.is_behind_queue(pin.id)) continue;
     if (stalls_.is_late(pin.id, round_trip)) return try_standby(colour);
-    stalls_.blame_unless_stalled(peer_of(*relay), [this, guard = pin.id] {
-      if (is_overdue(guard)) set_failed(health_.at(guard), true);
-    });
+    // On a thin line that loses packets, one frame can take seconds.
+    const Task blame = [this, guard = pin.id, before = links_.load(pin.id).unfinished] {
+      if (is_overdue(guard) && links_.load(guard).unfinished == before)
+        set_failed(health_.at(guard), true);
+    };
+    stalls_.blame_unless_stalled(peer_of(*relay), blame, round_trip);
   }
 }
 

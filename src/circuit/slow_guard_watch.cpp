@@ -15,6 +15,8 @@ constexpr Duration kSlowFor = 1s;
 constexpr Duration kLongestGap = 10s;
 // A standby that is any later may be behind the same queue: this host's, or the whole network's.
 constexpr Duration kPrompt = 150ms;
+// At the floor these take less than that, and TCP sends them at once.
+constexpr int kFirstEchoes = 10;
 // For TCP's slow start.
 constexpr int kRoundTripsInBurst = 4;
 constexpr Duration kTrialGap = 10s;
@@ -80,23 +82,35 @@ void SlowGuardWatch::try_standby(const NodeId& guard) {
   const auto answered = [=, this, relay = *standby, asked = context_.loop.now()](bool alive) {
     if (!alive || !records_.at(guard).slow_since) return;
     if (!round_trip) return try_standby(guard);
-    if (context_.loop.now() - asked > std::min(*round_trip + kPrompt, kLate)) return;
-    send_burst(guard, relay, kRoundTripsInBurst * *round_trip + kPrompt);
+    const Duration taken = context_.loop.now() - asked;
+    if (taken > std::min(*round_trip + kPrompt, kLate)) return;
+    measure_standby(guard, relay, std::min(*round_trip, taken));
   };
   context_.links.probe(peer_of(*standby), lifetime_.guard(answered));
 }
 
-void SlowGuardWatch::send_burst(const NodeId& guard, const RelayInfo& standby, Duration limit) {
+// A standby that was dialled behind this host's own queue seems prompt. The burst would then fill a
+// thin line for many seconds, and stall the guard's link, so a few cells must show room for it.
+void SlowGuardWatch::measure_standby(const NodeId& guard, const RelayInfo& standby,
+                                     Duration round_trip) {
+  const Task burst = [this, guard, limit = kRoundTripsInBurst * round_trip + kPrompt] {
+    send_echoes(static_cast<int>(kFloor * in_seconds(limit)), limit,
+                [this, guard] { records_.at(guard).outdone = context_.loop.now(); });
+  };
   trial_ = std::make_unique<Circuit>(context_, peer_of(standby));
-  trial_->on_reply = [this, guard, limit](ByteSpan /*reply*/) {
-    echoes_owed_ = static_cast<int>(kFloor * in_seconds(limit));
-    for (int sent = 0; sent < echoes_owed_; ++sent) trial_->send({});
-    trial_->on_message = [this, guard, due = context_.loop.now() + limit](ByteSpan /*echo*/) {
-      const Time now = context_.loop.now();
-      if (--echoes_owed_ == 0 && now <= due) records_.at(guard).outdone = now;
-    };
+  trial_->on_reply = [this, burst, round_trip](ByteSpan /*reply*/) {
+    send_echoes(kFirstEchoes, round_trip + kPrompt, burst);
   };
   trial_->extend(standby.id, standby.handshake_key, wire::KeepTrunk{});
+}
+
+void SlowGuardWatch::send_echoes(int count, Duration limit, Task in_time) {
+  echoes_owed_ = count;
+  for (int sent = 0; sent < count; ++sent) trial_->send({});
+  trial_->on_message = [this, due = context_.loop.now() + limit,
+                        in_time = std::move(in_time)](ByteSpan /*echo*/) {
+    if (--echoes_owed_ == 0 && context_.loop.now() <= due) in_time();
+  };
 }
 
 // A slow guard answers as soon as it has been left, and each move costs all introduction circuits.

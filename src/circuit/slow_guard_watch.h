@@ -36,7 +36,8 @@ class SlowGuardWatch {
   void leave(const NodeId& guard);
   const RelayInfo* standby_for(const NodeId& guard) const;
   void try_standby(const NodeId& guard);
-  void send_burst(const NodeId& guard, const RelayInfo& standby, Duration limit);
+  void measure_standby(const NodeId& guard, const RelayInfo& standby, Duration round_trip);
+  void send_echoes(int count, Duration limit, Task in_time);
   void hold_down(const NodeId& guard);
 
   CircuitContext& context_;

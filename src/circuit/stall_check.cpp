@@ -8,6 +8,8 @@ constexpr double kLeastLoad = 20;
 // More than a delayed acknowledgement adds to TCP's round trip.
 constexpr Duration kLeastQueue = 50ms;
 constexpr Duration kQueueLasts = 20s;
+// What the loss of its first packet costs a dial.
+constexpr Duration kLostPacket = 1s;
 
 }  // namespace
 
@@ -48,12 +50,15 @@ std::optional<NodeId> StallCheck::queued_link(const NodeId& guard) const {
   return std::nullopt;
 }
 
-void StallCheck::blame_unless_stalled(const Peer& guard, Task blame) {
+void StallCheck::blame_unless_stalled(const Peer& guard, Task blame, Duration standbys_round_trip) {
   const auto queued = queued_link(guard.id);
   if (!queued) return blame();
   Timer& second_dial = record_of(guard.id).second_dial;
   if (second_dial.running()) return second_dial.start_at(second_dial.deadline(), std::move(blame));
-  second_dial.start(patience(links_.quickest(*queued).value_or(0s)), std::move(blame));
+  const Duration quickest = links_.quickest(*queued).value_or(0s);
+  const bool still_full = standbys_round_trip >= quickest + links_.load(*queued).queue / 2;
+  second_dial.start(still_full ? patience(standbys_round_trip) + kLostPacket : patience(quickest),
+                    std::move(blame));
   links_.probe_afresh(guard, lifetime_.guard([this, id = guard.id](bool alive) {
     if (alive && record_of(id).second_dial.running()) note_queue(id);
   }));

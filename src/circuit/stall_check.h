@@ -29,8 +29,9 @@ class StallCheck {
   [[nodiscard]] bool forget_queue(const NodeId& guard);
   // The guard is silent or slow, while a standby is prompt. Calls `blame` at once if its link has
   // seen no queue. Otherwise the guard first gets what the standby had, a new connection, and is
-  // blamed only if it is silent or slow there too.
-  void blame_unless_stalled(const Peer& guard, Task blame);
+  // blamed only if it is silent or slow there too. It gets longer if `standbys_round_trip` may have
+  // met that queue.
+  void blame_unless_stalled(const Peer& guard, Task blame, Duration standbys_round_trip = {});
 
  private:
   struct Record {

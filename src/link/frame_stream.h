@@ -44,6 +44,8 @@ class FrameStream {
   // How far past TCP's round trip is what was written that long ago, unless it is acknowledged.
   std::optional<Duration> overdue(Duration age) const;
 
+  // What has come of a frame that is not yet whole.
+  std::size_t unfinished() const { return partial_.size(); }
   std::size_t held() const { return partial_.size() + unsent_.size(); }
 
  private:

@@ -164,7 +164,8 @@ Links::Load Links::load(const NodeId& id) const {
   const Link* link = established_link(id);
   if (link == nullptr) return {};
   return {link->carried_.per_second(loop_.now()), link->carried_.per_second(link->last_heard()),
-          std::max(link->stream_->socket().progress().round_trip - link->quickest(), 0ns)};
+          std::max(link->stream_->socket().progress().round_trip - link->quickest(), 0ns),
+          link->stream_->unfinished()};
 }
 
 std::optional<Duration> Links::quiet_for(const NodeId& id) const {

@@ -110,6 +110,8 @@ class Links {
     double cells_when_heard = 0;
     // How far TCP's own round trip is above the quickest.
     Duration queue{};
+    // The bytes of a frame that is not yet whole.
+    std::size_t unfinished = 0;
   };
   Load load(const NodeId& id) const;
 

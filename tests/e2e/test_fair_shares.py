@@ -61,7 +61,6 @@ def test_a_session_for_each_of_the_last_files_cannot_make_a_service_busy(lab, ne
         assert not busy
 
 
-@known_issue
 def test_an_upload_over_a_thin_line_leaves_its_visitor_an_answer(lab):
     line = HomeLine(lab)
     network, received = lab.network(relays=12, authorities=1), []
@@ -76,15 +75,15 @@ def test_an_upload_over_a_thin_line_leaves_its_visitor_an_answer(lab):
                 stream.sendall(bytes(1 << 16))
 
     ports = {80: lab.site({"/": b"hi"}, unix=True), 9: lab.backend(swallow, unix=True)}
-    address = lab.host(network, ports, prefix=line.prefix).address
-    client = lab.client(network)
+    host = lab.host(network, ports, prefix=line.prefix)
+    address, client = host.address, lab.client(network)
     upload = lab.enter_context(client.connect(address, 9))
     lab.callback(upload.shutdown, socket.SHUT_RDWR)
     line.limit(256)
     threading.Thread(target=pour, args=[upload], daemon=True).start()
     eventually(lambda: received, "the upload")
     time.sleep(1)
-    with ThreadPoolExecutor() as pool, promised():
+    with ThreadPoolExecutor() as pool:
         # Its request leaves before it is confirmed.
         page = pool.submit(client.curl, f"http://{address}/", "-w", " %{http_code}", http=True)
         try:
@@ -92,3 +91,4 @@ def test_an_upload_over_a_thin_line_leaves_its_visitor_an_answer(lab):
         except SocksError as error:
             assert error.code == BUSY
         assert page.result().stdout[-3:] in (b"200", b"503")
+    assert "a guard does not answer" not in host.log.read_text()

@@ -1,5 +1,7 @@
 #include "small_network.h"
 
+#include <fmt/core.h>
+
 #include "crypto/address.h"
 
 namespace lh::sim {
@@ -19,16 +21,19 @@ delay_ms = 2
 name = "origins"
 count = 2
 delay_ms = 2
+{}
 [[machines]]
 name = "client"
 count = 1
 delay_ms = 13
+{}
 )";
 
 }  // namespace
 
-SmallNetwork::SmallNetwork(std::uint64_t seed, const std::string& line, bool rides)
-    : cast(Scenario::parse(std::string(kNetwork) + line, "network"), seed) {
+SmallNetwork::SmallNetwork(std::uint64_t seed, const std::string& line, bool rides,
+                           const std::string& hosts_line)
+    : cast(Scenario::parse(fmt::format(kNetwork, hosts_line, line), "network"), seed) {
   const BuiltIn backend = [this](const auto&...) {
     return std::make_unique<Talker>(kAnswerSize, at_host);
   };

@@ -49,8 +49,9 @@ class SmallNetwork {
  public:
   static constexpr std::size_t kAnswerSize = 20'000;
 
-  // `line` has a scenario's settings for the client's machine.
-  explicit SmallNetwork(std::uint64_t seed, const std::string& line = "", bool rides = false);
+  // `line` has a scenario's settings for the client's machine, and `hosts_line` for the host's.
+  explicit SmallNetwork(std::uint64_t seed, const std::string& line = "", bool rides = false,
+                        const std::string& hosts_line = "");
   SmallNetwork(const SmallNetwork&) = delete;
   SmallNetwork& operator=(const SmallNetwork&) = delete;
   ~SmallNetwork();

@@ -1,0 +1,38 @@
+// One upload fills a host's thin line, whose queue holds a few packets.
+#include <gmock/gmock.h>
+
+#include "small_network.h"
+#include "support/setting.h"
+
+namespace lh::sim {
+namespace {
+
+std::uint64_t bytes_sent(const Machine& machine) {
+  std::uint64_t sum = 0;
+  for (const Usage& slice : machine.meter().slices()) sum += slice.bytes;
+  return sum;
+}
+
+TEST(ThinHost, NeitherLoadsItsOwnLineNorLeavesItsGuard) {
+  for (std::uint64_t seed = 1; seed <= setting("LH_SCHEDULES", 8); ++seed) {
+    std::vector<std::string> log;
+    SmallNetwork network(seed, "", false, "queue_ms = 200\n");
+    network.host.node.on_log = [&](log::Level /*level*/, std::string_view line) {
+      if (line.starts_with("a guard")) log.emplace_back(line);
+    };
+    Machine& home = network.host.node.machine;
+    network.call(network.services[0], 1, [&](Call& call) {
+      call.on_open = [&] { call.attach(std::make_unique<Talker>(1 << 30, network.at_client)); };
+    });
+    for (int step = 0; step < 1000 && network.at_host.bytes == 0; ++step) network.run_for(5ms);
+    home.set_line({.up_mbit = 0.256, .down_mbit = 0.256});
+    const std::uint64_t before = bytes_sent(home);
+    network.run_for(30s);
+    // Of the 960 kB that the line carries. Acknowledgements and resumes take up to 420.
+    EXPECT_LT(bytes_sent(home) - before, 560'000U) << seed;
+    EXPECT_THAT(log, testing::IsEmpty()) << seed;
+  }
+}
+
+}  // namespace
+}  // namespace lh::sim
