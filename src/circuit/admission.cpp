@@ -9,6 +9,9 @@ constexpr Duration kAnswerKeeps = 1s;
 // Before another draw. The more visits lose, the less often each may ask.
 constexpr Duration kLeastPause = 1s;
 constexpr Duration kMostPause = 6s;
+// In a surge the losers' questions are a tenth of all packets. So a draw is not worth one if it
+// would lose even at this many times the share that the guard has lately stated.
+constexpr int kMostEasing = 2;
 
 wire::Luck draw_luck(Random& random) { return static_cast<wire::Luck>(random.below(wire::kLucks)); }
 
@@ -45,17 +48,23 @@ void VisitAdmission::review() {
   if (begin_) std::exchange(begin_, nullptr)();
 }
 
+void VisitAdmission::pause(wire::Luck least) {
+  const Duration longest = kLeastPause + kMostPause * least / wire::kLucks;
+  next_question_ = origin_.loop().now() + origin_.random().between(longest * 2 / 3, longest);
+}
+
 void VisitAdmission::ask(const std::shared_ptr<Trunk>& trunk) {
-  asked_ = trunk;
   luck_ = draw_luck(origin_.random());
-  trunk->ask_for_terms(
-      trunk->rations() ? std::nullopt : std::optional(luck_),
-      lifetime_.guard([this, raw = trunk.get()] {
-        const Duration pause = kLeastPause + kMostPause * raw->terms().least_luck / wire::kLucks;
-        asked_.reset();
-        next_question_ = origin_.loop().now() + origin_.random().between(pause * 2 / 3, pause);
-        if (poll_.running()) review();
-      }));
+  const wire::Luck least = trunk->terms().least_luck;
+  const bool lately = origin_.loop().now() < trunk->told_at() + kLeastPause + kMostPause;
+  if (lately && wire::kLucks - luck_ > kMostEasing * (wire::kLucks - least)) return pause(least);
+  asked_ = trunk;
+  trunk->ask_for_terms(trunk->rations() ? std::nullopt : std::optional(luck_),
+                       lifetime_.guard([this, raw = trunk.get()] {
+                         asked_.reset();
+                         pause(raw->terms().least_luck);
+                         if (poll_.running()) review();
+                       }));
 }
 
 }  // namespace lh

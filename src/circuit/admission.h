@@ -18,6 +18,7 @@ class VisitAdmission {
 
  private:
   void review();
+  void pause(wire::Luck least);
   void ask(const std::shared_ptr<Trunk>& trunk);
 
   Origin& origin_;

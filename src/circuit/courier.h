@@ -1,7 +1,9 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 
+#include "base/time.h"
 #include "crypto/signing.h"
 
 namespace lh {
@@ -21,6 +23,10 @@ class Courier {
   virtual void ask_in_reserve(const NodeId& directory, Bytes request, Answered done) {
     ask(directory, std::move(request), std::move(done));
   }
+  // Its questions are owed an answer, so even in an overload it goes on trying other paths.
+  virtual void insist() {}
+  // When its first request left. Nothing while it still waits for a circuit.
+  virtual std::optional<Time> set_out() const { return Time::min(); }
 };
 
 }  // namespace lh

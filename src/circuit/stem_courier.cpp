@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration kAnswerLimit = 10s;
 constexpr Duration kStemPoll = 1500ms;
+constexpr Duration kInsistAfter = 2s;
 constexpr int kMostRoutes = 6;
 constexpr int kMostMisses = 3;
 
@@ -26,6 +27,10 @@ StemCourier::StemCourier(Origin& origin, Colour colour, Origin::StemSource stems
 bool StemCourier::Route::may_end_at_seat() const {
   return std::ranges::any_of(
       errands, [](const auto& it) { return it.second.passenger && it.second.initiator; });
+}
+
+bool StemCourier::has_had_route_for(Duration span) const {
+  return !routes_.empty() && origin_.loop().now() >= routes_.front().taken + span;
 }
 
 void StemCourier::ask(const NodeId& directory, Bytes request, Answered done) {
@@ -47,7 +52,9 @@ void StemCourier::put(const NodeId& directory, Bytes request, Answered done, boo
   question.in_reserve = in_reserve;
   question.limit.start(kAnswerLimit, [this, id] {
     // Its last relay would have said if the directory were silent, so the stem itself is.
-    if (!routes_.empty()) routes_.front().misses = kMostMisses;
+    // But not one that the question before has only just taken.
+    if (has_had_route_for(origin_.roster().has_fixes() ? kAnswerLimit / 2 : 0s))
+      routes_.front().misses = kMostMisses;
     finish(id, std::nullopt);
   });
 
@@ -87,7 +94,9 @@ void StemCourier::add_route(bool sparing) {
   const NodeId tried = has_end ? routes_.front().stem->last_hop() : NodeId{};
   const auto route = routes_.emplace(routes_.begin());
   route->stem = stems_(tried);
+  route->taken = origin_.loop().now();
   const auto send_all = [this, route, sparing](ByteSpan /*reply*/) {
+    if (!set_out_) set_out_ = origin_.loop().now();
     route->held_back.clear();
     int reserves = 0;
     for (const auto& [id, question] : questions_) {
@@ -254,6 +263,8 @@ void StemCourier::hedge() {
   const bool sparing = routes_tried_ == 1 && routes_.front().tags_used > 0 && !passenger_ &&
                        origin_.roster().has_fixes();
   if (origin_.may_hedge(colour_)) return add_route(sparing);
+  if (insists_ && !routes_.front().stem->built() && has_had_route_for(kInsistAfter))
+    return add_route();
   hedge_.start(origin_.patience(colour_, 4), [this] { hedge(); });
 }
 

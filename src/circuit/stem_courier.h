@@ -17,6 +17,8 @@ class StemCourier final : public Courier {
 
   void ask(const NodeId& directory, Bytes request, Answered done) override;
   void ask_in_reserve(const NodeId& directory, Bytes request, Answered done) override;
+  std::optional<Time> set_out() const override { return set_out_; }
+  void insist() override { insists_ = true; }
 
  private:
   struct Question {
@@ -42,6 +44,7 @@ class StemCourier final : public Courier {
     bool may_end_at_seat() const;
 
     std::unique_ptr<Circuit> stem;
+    Time taken;
     std::map<std::uint8_t, Errand> errands;
     std::size_t tags_used = 0;
     // Errands that brought no real answer, since one last did.
@@ -55,6 +58,7 @@ class StemCourier final : public Courier {
   };
   using Routes = std::list<Route>;
 
+  bool has_had_route_for(Duration span) const;
   void put(const NodeId& directory, Bytes request, Answered done, bool in_reserve);
   void add_route(bool sparing = false);
   void send_held_back();
@@ -81,6 +85,8 @@ class StemCourier final : public Courier {
   Routes routes_;
   // Since the last answer.
   int routes_tried_ = 0;
+  std::optional<Time> set_out_;
+  bool insists_ = false;
   Timer hedge_;
   Timer await_stem_;
   Timer release_;

@@ -112,6 +112,8 @@ Verdict verdict(const Evidence& evidence, Time now) {
   if (evidence.queued)
     return after(*evidence.queued - evidence.started + kLongestWaitForTurn, Fault::kOverloaded,
                  now);
+  // A host cannot tell a full network from its own lack of room, and says busy for both.
+  if (evidence.busy() && evidence.overloaded) return unanswered(0s, Fault::kOverloaded, now);
   if (evidence.busy()) return after(kBusyAfter, Fault::kBusy, now);
   // A live host may be refused its circuits too, so then no lease's end counts. A visit that a
   // point holds has cost nearly all that it will, and goes on.

@@ -135,6 +135,7 @@ void Visit::meet(Meeting& meeting, const InstanceId& instance) {
 
 void Visit::look_up(bool quorum) {
   looking_ = true;
+  awaits_second_ = !quorum && port_->has_fixes();
   port_->look_up(quorum, std::bind_front(&Visit::take_hint, this),
                  [this, began = scheduler_.now(), first = !descriptor_](Outcome outcome) {
                    evidence_.last_lookup = {outcome, began};
@@ -147,6 +148,7 @@ void Visit::look_up(bool quorum) {
 // Asks one seat for anything newer. That decides no error, and leads to no lower revision.
 void Visit::poll() {
   looking_ = true;
+  awaits_second_ = false;
   port_->look_up(false, std::bind_front(&Visit::take_hint, this),
                  [this, began = scheduler_.now()](Outcome outcome) {
                    evidence_.last_poll = began;
@@ -160,7 +162,8 @@ bool Visit::may_have_way() {
 }
 
 void Visit::look_again() {
-  if (looking_) return;
+  // The first lookup may wait long for a second seat, and would not see newer points meanwhile.
+  if (looking_ && (!awaits_second_ || !evidence().points || may_have_way())) return;
   // A cached descriptor is doubted at the first setback, and a fresh one at the second. Under
   // strain setbacks say little about it.
   if (evidence_.lookups > 0 && (setbacks_ < 2 || port_->strained()) && may_have_way()) return;

@@ -27,6 +27,8 @@ class VisitPort {
   virtual bool may_hedge() = 0;
   // Whether relays are refusing this client's circuits for lack of time.
   virtual bool overloaded() = 0;
+  // RosterView::has_fixes.
+  virtual bool has_fixes() { return true; }
   // Whether they are refusing them, or keep them waiting.
   virtual bool strained() = 0;
   // Whether the roster has been without that relay for longer than any lease lasts.
@@ -166,6 +168,7 @@ class Visit {
   // The best that the lookup under way has found, unless that is the descriptor in use.
   std::optional<Fetched> passed_over_;
   bool looking_ = false;
+  bool awaits_second_ = false;
   // A quorum has answered.
   bool confirmed_ = false;
   std::optional<Time> last_looked_;

@@ -91,7 +91,7 @@ Time Search::step() {
   }
 
   const Time now = context_.scheduler.now();
-  const Time slow = started_ + context_.request.patience;
+  const Time slow = asked_since() + context_.request.patience;
   const Time very_slow = slow + context_.request.patience;
   const auto live = std::ranges::count_if(
       seating_.seats, [&](const SeatState& seat) { return !rings.is_down(seat.id); });
@@ -129,6 +129,14 @@ Time Search::step() {
   }
   if (!widened_) wake = std::min(wake, overdue);
   return std::min(wake, now >= very_slow ? next_hedge : now < slow ? slow : very_slow);
+}
+
+// The wait for a circuit says nothing against the seats. Only a long one counts, since a newer
+// roster may then help.
+Time Search::asked_since() const {
+  if (!context_.has_fixes) return started_;
+  return std::clamp(context_.courier->set_out().value_or(context_.scheduler.now()), started_,
+                    started_ + kWaitWithoutHedge);
 }
 
 std::size_t Search::quorum() const {
@@ -199,7 +207,7 @@ Time Search::ask_seats(Tally tally, bool all) {
     if (!all && (tally.votes + tally.waiting >= votes_wanted() || context_.rings.is_down(seat)))
       continue;
     if (!persistent() && context_.rings.is_known_down(seat)) continue;
-    if (asked.tries > 0 && asked.again_at > now) {
+    if (asked.again_at > now && (asked.tries > 0 || tally.waiting > 0)) {
       wake = std::min(wake, asked.again_at);
       continue;
     }
@@ -231,10 +239,12 @@ void Search::ask(Asked& asked) {
 void Search::take(const NodeId& id, const std::optional<Bytes>& bytes) {
   Asked& asked = entry(id);
   asked.waiting = false;
-  // A reserve that was not needed has not failed.
-  if (context_.has_fixes && asked.in_reserve && !bytes && best_) asked.tries = 0;
-  asked.again_at =
-      context_.scheduler.now() + pause_after(asked.tries, kLongestPause, context_.random);
+  // A reserve that was not needed has not failed. The second seat's answer may be just behind.
+  const bool spared = context_.has_fixes && asked.in_reserve && !bytes && best_;
+  if (spared) asked.tries = 0;
+  asked.again_at = context_.scheduler.now() +
+                   (spared ? context_.request.patience / 2
+                           : pause_after(asked.tries, kLongestPause, context_.random));
   const auto reply = bytes ? wire::decode<wire::DirectoryReply>(*bytes) : std::nullopt;
   if (const auto* expired = reply ? std::get_if<wire::Expired>(&*reply) : nullptr) {
     if (expired->present > ring().period) asked.present = expired->present;
@@ -300,7 +310,7 @@ bool Search::hint_is_ripe() const {
   if (ring().derived) return std::ranges::none_of(asked_, &Asked::has_ring);
   return result_ || !seating_.binding || std::ranges::any_of(asked_, sure) ||
          std::cmp_greater_equal(std::ranges::count_if(asked_, answered), seating_.visit_quorum()) ||
-         context_.scheduler.now() >= started_ + 2 * context_.request.patience;
+         context_.scheduler.now() >= asked_since() + 2 * context_.request.patience;
 }
 
 bool Search::seconds() const {

@@ -148,7 +148,7 @@ class Search {
     bool showed = false;
     bool lied = false;
     unsigned tries = 0;
-    Time again_at;
+    Time again_at = Time::min();
     // Of its last valid answer.
     std::optional<wire::SeatStanding> standing;
     std::optional<Period> present;
@@ -169,6 +169,7 @@ class Search {
   Generation generation() const;
   bool counts(const wire::SeatStanding& standing) const;
   Tally tally();
+  Time asked_since() const;
   std::size_t quorum() const;
   std::size_t votes_wanted() const;
   std::size_t votes_for_hint() const;

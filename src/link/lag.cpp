@@ -13,6 +13,8 @@ constexpr Duration kLongestGap = 2s;
 // For the few after a late one. A surge fills a line within a second.
 constexpr Duration kConfirmingGap = 150ms;
 constexpr std::size_t kAgreeing = 4;
+// If a fifth of the neighbours delay their pongs, they are four of these once in 60 times.
+constexpr std::size_t kPolled = 6;
 // A sample this late is worth following closely.
 constexpr Duration kNoticeable = 30ms;
 // A relay that is seldom asked adds little to any queue, and its pings would outweigh its work.
@@ -60,6 +62,17 @@ Duration Lag::at(Time now) const {
     if (samples_[first].answered) bound = std::min(bound, samples_[first].excess(now));
   }
   return lag;
+}
+
+// Silence does not count: neighbours that have died are no queue.
+Duration Lag::on_most_links(Time now) const {
+  std::array<Duration, kPolled> delays{};
+  std::size_t count = 0;
+  for (const Sample& sample : samples_) {
+    if (sample.answered && count < kPolled) delays.at(count++) = sample.excess(now);
+  }
+  std::ranges::sort(delays, std::greater());
+  return delays[kAgreeing - 1];
 }
 
 }  // namespace lh

@@ -21,6 +21,9 @@ class Lag {
   // That pong has come.
   void record(Time due, Time now);
   Duration at(Time now) const;
+  // What most of the last pongs queued for, at either end. Where only some lines of a network are
+  // full, nearly every circuit crosses one, though most nodes have no lag of their own.
+  Duration on_most_links(Time now) const;
 
   // Bulk fills any queue, and TCP makes it give way, so then nothing else need be held back.
   void count_cell(bool bulk) { bulk_lead_ += bulk ? 1 : -1; }

@@ -120,6 +120,10 @@ class Links {
   Duration lag();
   // What is known of it without measuring, bulk or not.
   Duration known_lag() const { return std::max(lag_.at(loop_.now()), flight_.wait()); }
+  // From the samples of `lag`, and likewise 0 while most cells are bulk.
+  Duration delay_on_most() const {
+    return lag_.mostly_bulk() ? 0s : lag_.on_most_links(loop_.now());
+  }
 
   // If dials fail because peers speak another version of the protocol, a sentence that says so.
   const std::optional<std::string>& version_trouble() const { return versions_.trouble(); }

@@ -24,22 +24,28 @@ constexpr int kEnoughEvidence = 6;
 // must also have told of a queue.
 constexpr std::size_t kEnoughWords = 7;
 constexpr std::size_t kWordsKept = 12;
+constexpr Duration kNoticeable = 40ms;
 // With fewer, lateness does not prolong the rationing either.
 constexpr std::size_t kConfirmingWords = 3;
 constexpr std::size_t kSamplesKept = 5;
 
 // The median queue that is aimed at, and how much more halves the share.
-constexpr Duration kTarget = 40ms;
+constexpr Duration kTarget = 80ms;
 constexpr Duration kHalving = 100ms;
 // For each sample, the lasting share takes on this power of the relief. The queues take about 3 s
 // to follow a change, so much more makes it swing.
-constexpr double kGain = 0.04;
-constexpr double kFirstShare = 0.4;
+constexpr double kGain = 0.02;
+// The first share is this power of the relief, so a slight overload gets only a slight cut.
+constexpr double kFirstGain = 0.8;
+constexpr double kLeastFirstShare = 0.4;
 constexpr double kLeastShare = 0.1;
 // For each sample within the target, times the share's root, which draws all guards to one share.
 constexpr double kGrowth = 0.012;
 // After so many of those in a row, growth quickens by a third with each.
 constexpr int kLongCalm = 6;
+// Any lottery stops clients' hedges, which can be all the relief that is needed. So one that nearly
+// all win goes on for this many calm samples, while the visits that had lost come back.
+constexpr int kLastingCalm = 50;
 
 // The lottery binds only those who obey it. So while it goes on, the price rises from about 6 ms
 // of one core for a pass, by this much for each sample. It passes 0.1 s only if the lottery is at
@@ -95,7 +101,7 @@ void AdmissionControl::hear(const PressurePoll::Sample& sample) {
   }
   if (sample.number <= stale_) return;
   if (sample.answered) note_word(sample);
-  if (!rationing_ && evidence_ == kEnoughEvidence && sample.queue > kTarget) {
+  if (!rationing_ && evidence_ == kEnoughEvidence && sample.queue > kNoticeable) {
     for (int i = 0; i < kFollowUps; ++i) poll_();
   }
   if (sample.number > newest_) {
@@ -113,9 +119,9 @@ void AdmissionControl::hear(const PressurePoll::Sample& sample) {
 
 // In the order of asking, or one liar could save up its questions and answer them together.
 void AdmissionControl::note_word(const PressurePoll::Sample& sample) {
-  words_[sample.number] = sample.queue > kTarget;
+  words_[sample.number] = sample.queue > kNoticeable;
   if (words_.size() > kWordsKept) words_.erase(words_.begin());
-  if (sample.queue <= kTarget) return;
+  if (sample.queue <= kNoticeable) return;
   alert_until_ = scheduler_.now() + kAlertFor;
   if (words_of_a_queue() >= kConfirmingWords) confirmed_until_ = alert_until_;
 }
@@ -158,7 +164,7 @@ void AdmissionControl::begin_rationing() {
   }
   rationing_ = true;
   quick_until_ = scheduler_.now() + kQuickFor;
-  share_ = relapse ? 1 : kFirstShare;
+  share_ = relapse ? 1 : std::max(std::pow(relief(), kFirstGain), kLeastFirstShare);
   effort_ = relapse ? effort_ : kFirstEffort;
   calm_in_a_row_ = 0;
 }
@@ -183,13 +189,14 @@ void AdmissionControl::adjust() {
   }
   const double haste = 1 + std::max(++calm_in_a_row_ - kLongCalm, 0) / 3.0;
   share_ = std::min(share_ + kGrowth * steps * haste * std::sqrt(share_), 1.0);
-  if (share_ < 1 || (evidence_ > 0 && scheduler_.now() < confirmed_until_)) return;
+  if (share_ < 1 || calm_in_a_row_ < kLastingCalm) return;
+  if (evidence_ > 0 && scheduler_.now() < confirmed_until_) return;
   rationing_ = false;
   ended_at_ = scheduler_.now();
 }
 
 wire::Terms AdmissionControl::terms() const {
-  const double share = rationing_ ? share_ * relief() : 1;
+  const double share = rationing_ ? std::min(share_ * relief(), 1 - 1.0 / wire::kLucks) : 1;
   const auto effort = static_cast<puzzle::Effort>(effort_now());
   return {effort, effort > 0 ? salt_ : wire::PassSalt{},
           static_cast<wire::Luck>(std::lround((1 - share) * (wire::kLucks - 1)))};

@@ -36,9 +36,8 @@ Switchboard::Switchboard(Loop& loop, Links& links, const NodeId& self, Handshake
       roles_(std::move(roles)),
       waiting_(loop, [&links] { return links.lag(); }),
       // A pin's load would tell of its users.
-      poll_(
-          loop, links,
-          [this] { return is_visible(self_) ? std::optional(waiting_.pressure()) : std::nullopt; }),
+      poll_(loop, links,
+            [this] { return is_visible(self_) ? std::optional(pressure()) : std::nullopt; }),
       admission_(loop, [this] {
         if (const auto relay = roles_.draw_middle()) poll_.ask(*relay);
       }) {
@@ -58,10 +57,13 @@ bool Switchboard::is_visible(const NodeId& id) const {
   return listing && listing->visible;
 }
 
+Duration Switchboard::pressure() const {
+  return std::max(waiting_.pressure(), links_.delay_on_most());
+}
+
 // So guards need not poll a network that has room.
 void Switchboard::raise_alarm_if_full() {
-  if (!is_visible(self_) || waiting_.pressure() < wire::kFull || !alarms_.try_spend(loop_.now()))
-    return;
+  if (!is_visible(self_) || pressure() < wire::kFull || !alarms_.try_spend(loop_.now())) return;
   if (const auto guard = roles_.draw_guard()) poll_.raise_alarm(*guard);
 }
 

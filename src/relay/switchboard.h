@@ -47,6 +47,7 @@ class Switchboard {
  private:
   bool is_listed(const std::optional<NodeId>& id) const { return id && addresses_(*id); }
   bool is_visible(const NodeId& id) const;
+  Duration pressure() const;
   void raise_alarm_if_full();
   TermsInForce terms_for(const Channel& channel) const;
   bool may_arrive(const std::optional<NodeId>& from, std::size_t position) const;

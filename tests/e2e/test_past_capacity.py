@@ -190,7 +190,7 @@ def test_a_network_short_of_packets_recovers_from_a_restart_of_its_relays(tmp_pa
 def test_a_fetch_outlasts_the_redials_after_a_restart_of_all_relays(tmp_path):
     scenario = (ROOT / "scenarios/restart-small.toml").read_text().partition("goals")[0]
     scenario = scenario.replace("duration_s = 70", "duration_s = 40")
-    scenario = scenario.replace("packets = 1800", "packets = 1000")
+    scenario = scenario.replace("packets = 1800", "packets = 700")
     fetches = '{ kind = "fetches", rate = 2, count = 3 }'
     report = simulate(tmp_path, scenario.replace("traffic = [", f"traffic = [{fetches}, "))
     owed = report["promises"]["fetchable"]

@@ -20,6 +20,8 @@ constexpr double kLongestFromPoint = 9.5;
 // Requests a second, over this long before a visit and during it, below which a host is idle.
 constexpr double kIdleHost = 5;
 constexpr Duration kLoadMemory = 10s;
+// A machine has room while its line queues for less than this, and its hosts use under half a core.
+constexpr Duration kFullLine = 100ms;
 
 bool covers(const std::vector<Span>& spans, Time from, Time until) {
   return std::ranges::any_of(
@@ -259,6 +261,18 @@ std::map<const Member*, std::vector<Time>> demand_on_hosts(const Cast& cast) {
   return demand;
 }
 
+// Outside the metered time nobody knows.
+bool had_room(const Cast& cast, const Machine& machine, Time from, Time until) {
+  const std::vector<Usage>& slices = machine.meter().slices();
+  const auto last = (until - cast.zero) / kSlice;
+  if (from < cast.zero || last >= std::ssize(slices)) return false;
+  return std::all_of(slices.begin() + (from - cast.zero) / kSlice, slices.begin() + last + 1,
+                     [](const Usage& used) {
+                       return used.longest_queue < kFullLine && used.dropped == 0 &&
+                              used.cpu.at(static_cast<std::size_t>(Role::kHost)) < kSlice / 2;
+                     });
+}
+
 // A line that stays as it is for the rest of the run is no fault once it has settled.
 bool is_near_fault(const Cast& cast, const RequestRecord& request) {
   return std::ranges::any_of(cast.scenario.faults, [&](const FaultPlan& fault) {
@@ -268,8 +282,8 @@ bool is_near_fault(const Cast& cast, const RequestRecord& request) {
   });
 }
 
-// No live service is called offline or not found, and no idle one busy. With no fault about, no
-// visit to one times out or lacks a quorum.
+// No live service is called offline or not found, and none busy that is idle or has room. With no
+// fault about, no visit to one times out or lacks a quorum.
 Finding check_errors(const Cast& cast, std::map<std::string, int>& by_error) {
   const auto demand = demand_on_hosts(cast);
   const auto is_false = [&](const RequestRecord& request, const Cast::Service& service) {
@@ -289,7 +303,11 @@ Finding check_errors(const Cast& cast, std::map<std::string, int>& by_error) {
     const std::vector<Time>& times = demand.at(service.host());
     const auto asked =
         std::ranges::upper_bound(times, request.ended) - std::ranges::lower_bound(times, from);
-    return !flooded && static_cast<double>(asked) < kIdleHost * in_seconds(request.ended - from);
+    const auto has_room = [&](const Member* host) {
+      return had_room(cast, host->node.machine, from, request.ended);
+    };
+    return !flooded && (static_cast<double>(asked) < kIdleHost * in_seconds(request.ended - from) ||
+                        std::ranges::all_of(service.hosts, has_room));
   };
   Finding finding;
   for (const Member& member : cast.members) {

@@ -97,6 +97,8 @@ class MockNetwork {
   double slack = 1.75;
   std::string trouble;
 
+  // How long the first lookup goes on after its hint.
+  Duration wait_for_second_seat{};
   int lookups = 0;
   int quorums = 0;
   int suspicions = 0;
@@ -209,7 +211,8 @@ class MockNetwork {
       auto outcome = found ? network_.presence : network_.absence;
       if (!quorum && contents != nullptr && !contents->instances.empty())
         outcome = LookupResult::Outcome::kNoQuorum;
-      done_.start(4 * kLink, [on_done, outcome] { on_done(outcome); });
+      done_.start(4 * kLink + std::exchange(network_.wait_for_second_seat, 0s),
+                  [on_done, outcome] { on_done(outcome); });
     }
     std::unique_ptr<Attempt> introduce(const ListedPoint& point,
                                        const Fetched& /*listed_in*/) override {

@@ -106,6 +106,8 @@ TEST(Verdict, Table) {
       {"one was not asked", seen(quorum, {lapsed, {}}), kTimeout, 30s},
 
       {"busy", seen(quorum, {busy(2s), lapsed, unreachable}), kBusy, 7500ms},
+      {"busy in a full network", with(&Evidence::overloaded, seen(quorum, {busy(2s)})), kOverloaded,
+       kErrorAfter},
       {"a sibling is missed",
        seen(quorum, {busy(2s), {Setback::kSilent, kStart + 3s, Time::max(), {}, {1}}}), kBusy,
        7500ms},

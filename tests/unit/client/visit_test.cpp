@@ -170,6 +170,17 @@ TEST_F(VisitTest, ItMovesOnEvenWhenNoHedgeIsAllowed) {
   EXPECT_EQ(visit->progress().hedges, 0);
 }
 
+TEST_F(VisitTest, TheWaitForASecondSeatDoesNotHideNewerPoints) {
+  wait_for_second_seat = 10s;
+  fate = [this](int point, int) {
+    published = descriptor(2, 10);
+    return point < 10 ? Fate::kAway : Fate::kMeets;
+  };
+  run();
+  EXPECT_TRUE(met());
+  EXPECT_LT(took, 2s);
+}
+
 TEST_F(VisitTest, AStaleCachedDescriptorIsGotPast) {
   for (const Fate stale : {Fate::kAway, Fate::kSilent, Fate::kBreaks}) {
     MockNetwork network;

@@ -1,10 +1,66 @@
 // Seats that are slow or refuse must not be sent more work for that.
+#include <deque>
+
 #include "story.h"
 
 namespace lh {
 namespace {
 
 class Refusals : public testing::Test, public Story {};
+
+// It only keeps the questions, for the test to answer.
+struct HeldCourier final : Courier {
+  void ask(const NodeId& directory, Bytes request, Answered done) override {
+    questions.push_back({directory, std::move(request), std::move(done)});
+  }
+  std::optional<Time> set_out() const override { return left; }
+
+  struct Question {
+    NodeId directory;
+    Bytes request;
+    Answered done;
+  };
+  std::deque<Question> questions;
+  std::optional<Time> left;
+};
+
+class HeldLookup : public Refusals {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(publishes());
+    auto made = std::make_unique<HeldCourier>();
+    held_ = made.get();
+    lookup_.emplace(scheduler, random, rings(client), std::move(made),
+                    LookupRequest{identity.public_key(), Lookup::Purpose::kHint});
+  }
+
+  HeldCourier* held_ = nullptr;
+  std::optional<Lookup> lookup_;
+};
+
+TEST_F(HeldLookup, DoesNotGrowWhileItWaitsForAStem) {
+  run(3s);
+  held_->left = scheduler.now();
+  run(900ms);
+  EXPECT_EQ(held_->questions.size(), 4U);
+  run(200ms);
+  EXPECT_EQ(held_->questions.size(), 7U);
+}
+
+TEST_F(HeldLookup, AsksNoSparedSeatAgainWhileTheSecondsAnswerMayBeJustBehind) {
+  held_->left = scheduler.now();
+  run(1100ms);
+  auto& questions = held_->questions;
+  ASSERT_EQ(questions.size(), 7U);
+  const auto network = courier(client);
+  network->ask(questions[1].directory, questions[1].request, questions[1].done);
+  run(50ms);
+  for (std::size_t reserve = 2; reserve < 7; ++reserve) questions[reserve].done(std::nullopt);
+  run(100ms);
+  EXPECT_EQ(questions.size(), 7U);
+  questions[0].done(std::nullopt);
+  EXPECT_GT(questions.size(), 7U);
+}
 
 TEST_F(Refusals, CostAVisitOneMoreQuestionEach) {
   int asked = 0;

@@ -25,6 +25,24 @@ TEST(Lag, IsOnlyWhatEveryRecentLinkShows) {
   EXPECT_EQ(lag.at(kNow), 1ms);
 }
 
+TEST(Lag, MostLinksCanShowAQueueThatIsNotThisNodesOwn) {
+  Lag lag;
+  for (const Duration excess : {900ms, 0ms, 700ms, 0ms, 300ms}) {
+    answer(lag, excess);
+    EXPECT_EQ(lag.on_most_links(kNow), 0s);
+  }
+  answer(lag, 500ms);
+  EXPECT_EQ(lag.at(kNow), 0s);
+  EXPECT_EQ(lag.on_most_links(kNow), 300ms);
+  EXPECT_EQ(lag.on_most_links(kNow + 11s), 0s);
+}
+
+TEST(Lag, DeadNeighboursAreNoQueueOnMostLinks) {
+  Lag lag;
+  for (int i = 0; i < 6; ++i) lag.expect(kNow + i * 100ms);
+  EXPECT_EQ(lag.on_most_links(kNow + 2s), 0s);
+}
+
 TEST(Lag, PongsThatAreStillToComeRaiseItAndNeverLowerIt) {
   Lag lag;
   for (const Duration asked : {0ms, 100ms, 200ms, 300ms}) lag.expect(kNow + asked);

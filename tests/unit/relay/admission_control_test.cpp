@@ -64,6 +64,22 @@ TEST_F(AdmissionControlTest, AFullNetworkIsRationedAtOnceAndFreedWhenItHasRoom) 
   EXPECT_EQ(control_.terms().effort, 0);
 }
 
+TEST_F(AdmissionControlTest, ASlightOverloadTurnsFewAway) {
+  every_middle_says(wire::kFull);
+  ASSERT_EQ(priced_share(5s), 1);
+  EXPECT_LT(control_.terms().least_luck, wire::kLucks * 2 / 5);
+}
+
+TEST_F(AdmissionControlTest, AfterwardsALotteryThatNearlyAllWinKeepsHedgesOffForAWhile) {
+  every_middle_says(wire::kFull);
+  ASSERT_EQ(priced_share(2s), 1);
+  every_middle_says(0s);
+  clock_.advance(10s);
+  EXPECT_EQ(control_.terms().least_luck, 1);
+  clock_.advance(15s);
+  EXPECT_EQ(control_.terms().least_luck, 0);
+}
+
 TEST_F(AdmissionControlTest, ThePriceRisesWhereTheLotteryDoesNotHelp) {
   every_middle_says(300ms);
   priced_share(1min);

@@ -93,6 +93,57 @@ TEST_F(SilentRelays, AnAttemptSoonSaysThatItsRendezvousPointIsOverdue) {
   attempt.reset();
 }
 
+// No middle answers, and the budget for hedges is kept empty, as in an overload.
+struct StalledStems : SilentRelays {
+  // For seven questions, each of which is asked again when it has failed.
+  int stems_taken(bool insists, Duration span) {
+    NodeId seat;
+    for (const RelayInfo& relay : origin().roster()->relays()) {
+      if (relay.relay_class == RelayClass::kVisible) machine_of(seat = relay.id).cut();
+    }
+    int taken = 0;
+    std::unique_ptr<Courier> courier;
+    const Courier::Answered again = [&](const std::optional<Bytes>& /*none*/) {
+      courier->ask(seat, {}, [](const std::optional<Bytes>& /*none*/) {});
+    };
+    client.process->defer([&] {
+      courier = origin().courier(Colour::kAmber, [&](const NodeId& /*tried*/) {
+        return std::cmp_less(taken++, built.size()) ? std::move(built.at(taken - 1))
+                                                    : origin().stem(Colour::kAmber, {}).circuit;
+      });
+      if (insists) courier->insist();
+      for (int i = 0; i < 7; ++i) courier->ask(seat, {}, again);
+    });
+    for (Duration passed{}; passed < span; passed += 1ms) {
+      client.process->defer([&] { std::ignore = origin().may_hedge(Colour::kAmber); });
+      run_for(1ms);
+    }
+    const Acting acting(client.node);
+    courier.reset();
+    built.clear();
+    return taken;
+  }
+  void take_ten() {
+    while (built.size() < 10) built.push_back(origin().stem(Colour::kAmber, {}).circuit);
+  }
+
+  std::vector<std::unique_ptr<Circuit>> built;
+};
+
+TEST_F(StalledStems, AFetchTriesAnotherPathThoughNoHedgeIsAllowed) {
+  client.process->defer([&] {
+    take_ten();
+    built.clear();
+  });
+  EXPECT_GT(stems_taken(true, 5s), 1);
+}
+
+TEST_F(StalledStems, QuestionsThatRunOutOfTimeTogetherShareTheNextStem) {
+  client.process->defer([&] { take_ten(); });
+  run_for(2s);
+  EXPECT_LE(stems_taken(false, 11s), 7);
+}
+
 TEST_F(SilentRelays, ALookupsFirstHedgeHoldsItsReservesBackUntilItIsAnswered) {
   NodeId seat;
   std::unique_ptr<Circuit> silent;
