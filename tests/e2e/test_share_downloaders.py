@@ -58,13 +58,15 @@ def contents(folder):
         "rclone copy --http-url {} :http:photos photos",
         "lftp -c 'open {}; mirror . .'",
         "lftp -c 'open {}; mirror --parallel=4 --use-pget-n=4 photos'",
-        "wget -r -nH {} && find -name index.html -delete",
+        "wget -r -l inf -nH {} && find -name index.html -delete",
     ],
 )
 def test_a_folder_is_mirrored(lab, network, folder, home, fetch, command):
     (folder / "photos/may 1st").mkdir(parents=True)
     (folder / "photos/report.pdf").write_bytes(REPORT)
     (folder / "photos/empty").touch()
+    (folder / "photos/a/b/c/d/e").mkdir(parents=True)
+    (folder / "photos/a/b/c/d/e/deep").write_text("past wget's usual depth")
     for name in ODD_NAMES:
         (folder / "photos/may 1st" / name).write_text(name)
     _, address = start(lab, network, folder, "share", "photos")
