@@ -94,8 +94,7 @@ def test_a_visit_to_a_dead_host_asks_each_point_once(lab, network):
     address = host.address
     host.kill()
     assert visit(client, address) == OFFLINE
-    # A loaded machine may add hedges.
-    assert 3 <= client.status()["since_start"]["attempts"] <= 8
+    assert 3 <= client.status()["since_start"]["attempts"] <= 5
 
 
 def test_a_draining_host_is_offline(lab, network):

@@ -37,6 +37,8 @@ def test_a_vote_on_the_cap_changes_a_running_relays_weight_and_moves_no_guard(la
     vote(voters, "set", "most-weight", "1MB/s")
     eventually(lambda: {row["weight"] for row in seen_by(watcher)["relays"]} == {1000})
     assert client.get(host.address) == b"hello"
+    vote(voters, "set", "most_weight", "1600")
+    eventually(lambda: weight() == 1600, "the higher cap")
     vote(voters, "set", "most_weight", "default")
     eventually(lambda: weight() == 2500, "the network file's cap")
     assert pins() == before

@@ -10,6 +10,7 @@ import time
 from textwrap import indent
 from types import SimpleNamespace
 
+import pytest
 from harness import eventually, run
 from harness.known import known_issue, promised
 
@@ -62,7 +63,8 @@ def test_a_host_whose_guards_have_left_is_back_at_once_with_a_roster_from_elsewh
     eventually(lambda: client.curl(f"http://{address}/").stdout == b"hello", "a visit")
 
 
-def test_a_running_host_whose_guards_all_die_waits_until_its_operator_has_it_rejoin(lab):
+@pytest.fixture
+def host_with_dead_guards(lab):
     network = lab.network(relays=36, authorities=1)
     host = lab.host(network, {80: lab.site(PAGE)})
     address = host.address
@@ -73,6 +75,19 @@ def test_a_running_host_whose_guards_all_die_waits_until_its_operator_has_it_rej
         return re.search(r"after \d+ min more.*rejoin", host.status().get("trouble", ""))
 
     eventually(says_what_it_waits_for, "its roster to be stale", 120)
+    return network, host, address
+
+
+@known_issue
+def test_a_running_host_outlasts_the_death_of_all_its_guards(lab, host_with_dead_guards):
+    network, _, address = host_with_dead_guards
+    client = lab.client(network)
+    with promised():
+        assert client.curl(f"http://{address}/").stdout == b"hello"
+
+
+def test_rejoin_brings_back_a_host_whose_guards_have_all_died(lab, host_with_dead_guards):
+    network, host, address = host_with_dead_guards
     assert "has seen this machine's address" in run("rejoin", "--state", host.state).stdout
     client = lab.client(network)
     eventually(lambda: client.curl(f"http://{address}/").stdout == b"hello", "a visit")

@@ -90,6 +90,16 @@ TEST_F(SeclusionTest, AHostKeepsToItsGuardsForTwoHours) {
   EXPECT_GT(others_dialled_in(4h), 0);
 }
 
+// A known issue: the promise is expected to fail. Only another relay can say that they have left.
+TEST_F(SeclusionTest, AHostWhoseGuardsLeftWhileItWasOffCanStayOfflineForHours) {
+  start(Origin::Kind::kHost);
+  loop_.advance(1s);
+  origin_.reset();
+  loop_.advance(48h);
+  start(Origin::Kind::kHost);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(others_dialled_in(1h), 0U), "others_dialled_in");
+}
+
 TEST_F(SeclusionTest, AClientAsksAnOutsiderWithinSecondsAndThenEverMoreRarely) {
   restart_client_after(10min);
   const auto asked = outsiders_in(5min);

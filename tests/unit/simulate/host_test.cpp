@@ -337,14 +337,14 @@ struct UnvisitedHost : OneHost {
 };
 
 TEST_F(UnvisitedHost, HasNoPulseAndStillLeavesASilentGuard) {
-  EXPECT_LT(stem_cells(), 40);
+  EXPECT_LT(stem_cells(), 20);
   EXPECT_LE(time_to_notice_a_silent_guard(), 35s);
   EXPECT_TRUE(is_reached());
 }
 
 TEST_F(UnvisitedHost, IsAlertAgainBehindTheGuardThatCarriesAVisit) {
   ASSERT_TRUE(is_reached());
-  EXPECT_NEAR(stem_cells(), 75, 35);
+  EXPECT_NEAR(stem_cells(), 70, 20);
   EXPECT_LE(time_to_notice_a_silent_guard(), 5s);
 }
 
