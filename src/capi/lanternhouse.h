@@ -167,7 +167,8 @@ int lh_listener_close(lh_listener* listener);
 /* ---- Dialling ---- */
 
 typedef struct lh_dial_options {
-  /* A service cannot link dials that differ in this, unless they prove the same key. */
+  /* Dials that differ in this share no circuit or secret. A service can link them only by a key
+   * that both prove, or by timing: see the threat model. */
   const char* identity;
   /* The key to prove, if the service asks for one. It is not stored. Without it, a dial proves the
    * one from lh_key_store. */
