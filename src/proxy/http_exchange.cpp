@@ -14,6 +14,8 @@ using Next = HttpMessage::Next;
 using Stage = HttpMessage::Stage;
 
 constexpr std::size_t kMostAtOnce = std::size_t{64} << 10;
+// A service's end can wait behind its other streams, or for a new path, which takes under this.
+constexpr Duration kLatestEnd = 1min;
 constexpr unsigned kSwitchingProtocols = 101;
 constexpr unsigned kFirstNonSuccess = 300;
 
@@ -165,14 +167,14 @@ void HttpExchange::await_delivery() {
   }
 }
 
-// Something must bound the streams that a service leaves open. It may read a body for any time
-// after its answer, so such a stream goes on counting as a file. Any other has nothing left to do.
+// The stream goes on counting as a file, which bounds those that a service leaves open. A service
+// may read a body for any time after its answer.
 void HttpExchange::give_back() {
+  hold(application_->give_up_file());
   if (has_body_) {
     timer_->stop();
-    hold(application_->give_up_file());
   } else {
-    timer_->start(kLastBytesPatience, [this] { on_reset_(); });
+    timer_->start(kLatestEnd, [this] { on_reset_(); });
   }
   release(reuse_.keep);
   on_news();

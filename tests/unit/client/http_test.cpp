@@ -198,6 +198,15 @@ TEST_F(HttpEnding, AnAnsweredUploadHasNoTimeLimitAndCountsAsAFile) {
   EXPECT_EQ(file.use_count(), 2);
 }
 
+TEST_F(HttpEnding, AServicesEndMayComeLateButNotNever) {
+  send(head("GET", kKeepAlive));
+  answer(200);
+  clock.advance(50s);
+  EXPECT_FALSE(was_reset);
+  clock.advance(20s);
+  EXPECT_TRUE(was_reset);
+}
+
 TEST_F(HttpEnding, AResponseIsNotDeliveredUntilTheKeptConnectionHasTakenIt) {
   delivery = Delivery::kPending;
   send(head("GET", kKeepAlive));
