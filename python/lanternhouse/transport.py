@@ -29,7 +29,8 @@ class Transport(asyncio.Transport):
         self._limits = (_HIGH_WATER // 4, _HIGH_WATER)
         self._reading_paused = self._writing_paused = False
         self._read_end = self._wrote_end = self._closing = self._lost = False
-        self._hides_loss = False
+        # After an error: how many bytes were read, and up to how many a flush has called lost.
+        self._delivered = self._reported = 0
         self._watch = ExitStack()
         self._watch.enter_context(events.watching(handle, self._follow))
         protocol.connection_made(self)
@@ -65,9 +66,10 @@ class Transport(asyncio.Transport):
     def write(self, data: bytes | bytearray | memoryview) -> None:
         if self._wrote_end:
             raise MisuseError("nothing can be written after write_eof")
-        if self._closing:
-            return
         view = memoryview(data).cast("B")
+        if self._closing:
+            self._written += len(view) if self._error else 0
+            return
         self._unsent.extend(bytes(view[at : at + _BLOCK]) for at in range(0, len(view), _BLOCK))
         self._unsent_size += len(view)
         self._written += len(view)
@@ -114,6 +116,8 @@ class Transport(asyncio.Transport):
         written = self._written
 
         def is_read() -> bool:
+            if 0 < written <= self._delivered:
+                return True
             if self._error:
                 raise self._error
             # Its answer may be about more or less than `written`, so the counts decide.
@@ -130,7 +134,7 @@ class Transport(asyncio.Transport):
         try:
             await self._events.until(self._handle, is_read)
         except (ResetError, DialError):
-            self._hides_loss = False
+            self._reported = self._written
             self._events.lost.discard(self._handle)
             raise
 
@@ -187,8 +191,7 @@ class Transport(asyncio.Transport):
         self._unsent_size = 0
         self._watch.close()
         with suppress(ClosedError):
-            delivered = count_from(c.lh_delivered, self._handle)
-            self._hides_loss = error is not None and delivered < self._written
+            self._delivered = count_from(c.lh_delivered, self._handle)
             c.lh_reset(self._handle)
         if has_ended:
             self._count_loss()
@@ -196,7 +199,7 @@ class Transport(asyncio.Transport):
         self._events.tell(self._handle)
 
     def _count_loss(self) -> None:
-        if self._hides_loss:
+        if self._error and max(self._delivered, self._reported) < self._written:
             self._events.lost.add(self._handle)
 
 

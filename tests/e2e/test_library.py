@@ -29,6 +29,11 @@ def test_a_flush_keeps_up_with_a_writer_and_a_closing_node_sends_the_rest(lab, n
     python_check(lab.folder("app"), network.file, "endings")
 
 
+@pytest.mark.parametrize("call", ["flush", "write"])
+def test_a_reset_loses_what_is_written_after_it_and_nothing_that_was_read(lab, network, call):
+    python_check(lab.folder("app"), network.file, "after_a_reset", call)
+
+
 def test_what_a_python_service_has_only_buffered_is_not_confirmed(lab, network):
     python_check(lab.folder("app"), network.file, "read_ahead")
 

@@ -208,6 +208,24 @@ async def indirect(upstream_proxy, transport_proxy=None, *bridges):
         await carry(writer, reader, os.urandom(100_000))
 
 
+async def after_a_reset(call):
+    async with Node("a", "network.toml") as host, Node("b", "network.toml") as visitor:
+        listener = await listen(host)
+        reader, writer = await dial(visitor, listener.address)
+        far_reader, far_writer = await listener.accept()
+        writer.write(b"order")
+        await asyncio.gather(far_reader.readexactly(5), lanternhouse.flush(writer))
+        far_writer.transport.abort()
+        with pytest.raises(ConnectionResetError):
+            await reader.read()
+        if call == "flush":
+            await lanternhouse.flush(writer)
+        else:
+            writer.write(b"too late")
+        writer.close()
+        assert await visitor.close() == (call == "flush")
+
+
 async def manners():
     """It returns with its node open and at work."""
 
