@@ -4,7 +4,7 @@
 
 **How it showed.** In the simulation, four hosts that published together said "another host is publishing with the same key", for under a second.
 
-**Cause.** A host that has been outbid four times pauses, and any such pause was a trouble.
+**Cause.** A host that has been outbid four times pauses, and any such pause was a trouble. So was the wait of one that leaves a bid to a twin's host, on 11 seeds of 60.
 
 **Fix.** Publishing counts as under way until the bidding has lasted 20 s.
 

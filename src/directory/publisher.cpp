@@ -267,7 +267,10 @@ Publisher::Status Publisher::status() const {
     status.revision = volume.acknowledged->revision;
     status.acknowledged_by = volume.acknowledged->acknowledged_by;
   }
-  if (!volume.publication) {
+  // It has met a lower twin of what it adopted, and leaves the first bid to another host.
+  const bool defers = volume.publication && volume.adopted && volume.wait.running() &&
+                      !volume.publication->acknowledgement();
+  if (!volume.publication || defers) {
     // Hosts that share an address outbid each other for a moment whenever they publish together.
     const bool contested =
         volume.bids > kPromptBids && context_.scheduler.now() > volume.first_bid + kLongestPublish;
