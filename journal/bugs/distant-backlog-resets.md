@@ -12,6 +12,17 @@ A window that shrinks on loss was rejected, since the first overflow already los
 
 **Cost.** One new connection for each round trip to the backend.
 
+**What failed.** A window that grows by one for each five dials that work, and is 1 for a minute after any timeout. It was tried with plain sockets at 50 ms, against a server that speaks first,
+takes 100 connections at full speed, and then 10 or 2 a second. These are the connections, of 250, that opened and got nothing in 70 s, from one run each:
+
+| Backlog | Window of 1 | Up to 4 | Up to 16 |
+|---|---|---|---|
+| 1 | 0, 0 | 2, 2 | 11, 13 |
+| 5 | 0, 0 | 0, 0 | 9, 12 |
+| 64 | 0, 0 | 0, 0 | 0, 12 |
+
+The host cannot learn a backlog except by overfilling it. So the cost stays, as a known issue: `test_a_distant_backend_with_room_takes_a_whole_crowd`.
+
 **Limits.** Health probes, other hosts and the backend's other clients take no turn, so many of those at once can still overfill it.
 
 **Test.** `test_distant_backends.py::test_a_crowd_that_is_larger_than_its_backlog_is_served_or_busy`.

@@ -15,3 +15,9 @@ looks well until the roster marks it down, or another circuit crosses the same l
 **Wrong guess.** Hosts that had no point at all seemed to show it too. But in a small network most third hops are also vanguards, so they probably had no path.
 
 **Test.** `QuietHost.WithTheAuthoritiesDownItFindsThatItsThirdHopsAreFrozen` and `PointSetTest.PointsThatAreNotHeardStopCountingAsWorking`.
+
+**Later.** 0.4.0 probed 4 minutes less often once a service had had no visitor for 15 minutes, and so said `reachable` for up to 6. That is undone: `PointSetTest.ThatTakesNoLongerForAServiceWithNoVisitors`.
+In `idle-period`, seeds 2 and 3, a quiet host's month went from 291 and 269 MB to 353 and 332.
+
+**What is left.** The gap between probes, of up to 90 s. Probing every 5 s would take about 1.2 GB a month for each service, by arithmetic. Probing when `status` is asked would show a point and a guard
+the rhythm of the operator's monitoring, and link a host's services. `PointSetTest.FrozenCircuitsCanPassForWorkingUntilTheNextProbe` is expected to fail.

@@ -14,4 +14,7 @@ Connections between requests are still closed, now cleanly, and also on a lone h
 **What is left.** A backend that hangs beside such a transfer looks like one whose only worker waits, until the transfer moves or ends. A time limit would have to cut the transfer, or let a visitor move the service.
 So it is a known issue: `BackendUseTest.ATransferThatStandsStillCanHideAHang`.
 
+Sending only new visits to the standby is no way out, since that is all that yielding ever does. Let a visitor send half a request, which a backend with one worker reads. Whether that worker now waits or is frozen,
+every socket looks the same. The host must yield in one case and must not in the other, and the worker stirs only for a byte, an end or a reset on that very connection. Each of those spoils the transfer.
+
 **Test.** `test_health.py::test_a_transfer_that_pauses_is_neither_cut_nor_a_failure`, `BackendUseTest.*` and `BackendUse/WaitingRequest.*`. The first takes over five cases that required such a transfer to be cut.

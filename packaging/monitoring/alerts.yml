@@ -23,6 +23,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The roster does not have this relay up. 'lanternhouse status' says why.
+      - alert: LanternhouseRelayPastQuota
+        expr: lanternhouse_relay_past_quota == 1
+        labels: {severity: warning}
+        annotations:
+          summary: The relay has used its quota, and goes on carrying traffic since it may be a guard.
       - alert: LanternhouseRelayOverloaded
         expr: rate(lanternhouse_relay_handshakes_refused_total[10m]) > 0.05 * rate(lanternhouse_relay_handshakes_total[10m])
         for: 30m

@@ -20,12 +20,16 @@ bool SeatRepair::cannot_store(const Roster& roster, const NodeId& id) const {
 }
 
 // A newcomer needs enough seats that have stored its generation.
-bool SeatRepair::is_ready(const NodeId& id, const ArcOfPeriod& arc, Generation generation) const {
+bool SeatRepair::is_sure(const NodeId& id, const ArcOfPeriod& arc, Generation generation) const {
   const auto found = heard_.find(id);
   if (found == heard_.end()) return false;
   const auto& [beat, at, stored_at] = found->second;
   return scheduler_.now() < at + 2 * kBeatEvery && beat.height >= generation &&
-         !beat.seats.cannot_store && std::ranges::count(beat.seats.sure, arc) > 0;
+         std::ranges::count(beat.seats.sure, arc) > 0;
+}
+
+bool SeatRepair::is_ready(const NodeId& id, const ArcOfPeriod& arc, Generation generation) const {
+  return is_sure(id, arc, generation) && !heard_.at(id).beat.seats.cannot_store;
 }
 
 void SeatRepair::wish_replacing(const Roster& roster, const Ring& ring, const NodeId& failed,

@@ -22,6 +22,8 @@ class SeatRepair {
   // Whether it has said so for the removal delay.
   bool cannot_store(const Roster& roster, const NodeId& id) const;
   // Whether it has lately said that it counts there.
+  bool is_sure(const NodeId& id, const ArcOfPeriod& arc, Generation generation) const;
+  // And that it can store.
   bool is_ready(const NodeId& id, const ArcOfPeriod& arc, Generation generation) const;
   void wish_replacing(const Roster& roster, const Ring& ring, const NodeId& failed,
                       std::vector<wire::Wish>& wishes) const;

@@ -41,7 +41,7 @@ std::size_t arcs_without_quorum(const RosterView& view, const Census* census) {
     const Generation generation = generation_of(roster, *ring, arc);
     const auto ready = std::ranges::count_if(ring->seats(arc), [&](const NodeId& id) {
       return roster.up(id) &&
-             (census == nullptr || census->seats().is_ready(id, {ring->period(), arc}, generation));
+             (census == nullptr || census->seats().is_sure(id, {ring->period(), arc}, generation));
     });
     if (std::cmp_less(ready, read_quorum(ring->width(), roster.parameters().k))) ++count;
   }

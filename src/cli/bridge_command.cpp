@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "access/transport.h"
+#include "access/transport_probe.h"
 #include "base/error.h"
 #include "base/log.h"
 #include "base/random.h"
@@ -106,6 +106,7 @@ int run_bridge(const Arguments& arguments) {
                           name_of(options.colour), to_text(bridge.id()), offered->arguments)));
   note_line(options.state / "keys" / "line", line);
   daemon.print(line);
+  TransportProbe probe(daemon.loop(), transport, method);
   answer_network_status(daemon.control(), bridge.roster());
   daemon.reload = [&](const DiskDone& done) {
     bridge.set_bandwidth(read_bandwidth(arguments.reread({"bandwidth"})));
@@ -115,7 +116,7 @@ int run_bridge(const Arguments& arguments) {
   return daemon.run([&] {
     Json status = bridge.status();
     status["line"] = line;
-    if (const auto trouble = transport.trouble())
+    if (const auto trouble = probe.trouble())
       status.update({{"healthy", false}, {"trouble", *trouble}});
     return status;
   });

@@ -55,6 +55,8 @@ constexpr auto kOfRelay = std::to_array<Metric>({
     {"healthy", "healthy", "1 if status reports no trouble"},
     {"listed", "relay_listed", "1 if the roster has it up"},
     {"approved", "relay_approved", "1 if the authorities have approved it"},
+    {"past_quota", "relay_past_quota",
+     "1 if it has used its quota, and stays since it may be a guard"},
     {"weight", "relay_weight_bytes_per_second", "Its weight in the roster", "", kKilobyte},
     {"roster_height", "roster_height", "The newest entry that it has"},
     {"links", "relay_links", "Open connections"},
@@ -179,7 +181,12 @@ std::optional<std::string> trouble_in(const Json& status) {
   return trouble.is_string() ? trouble.get<std::string>() : "it is unhealthy";
 }
 
-std::string relay_metrics(const Json& status) { return page_of(kOfRelay, status); }
+std::string relay_metrics(const Json& status) {
+  Json whole = status;
+  whole["past_quota"] = status.contains("quota");
+  return page_of(kOfRelay, whole);
+}
+
 std::string authority_metrics(const Json& status) { return page_of(kOfAuthority, status); }
 
 std::string host_metrics(const Json& status, const std::function<bool(const std::string&)>& named) {

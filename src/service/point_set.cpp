@@ -16,10 +16,9 @@ constexpr Duration kGather = 1s;
 constexpr Duration kLongestStart = 10s;
 constexpr Duration kCalmReview = 1min;
 constexpr Duration kShortReview = 1s;
-// After so long with no introduction, its points are probed that much less often. Each service goes
+// After so long with no introduction, its points are reviewed only when due. Each service goes
 // by its own, or a point could tell that another on the same host has a visitor.
 constexpr Duration kUnvisitedAfter = 15min;
-constexpr Duration kUnvisitedTrust = 4min;
 constexpr std::size_t kMostShunned = 8;
 // A new point needs a new descriptor, and so costs six times what an old one does. Relays that are
 // marked down often come back, so a spare point waits this part of the spread for its own.
@@ -175,7 +174,6 @@ Time PointSet::probe_if_quiet() {
     if (stalest == nullptr || point.trusted_until() < stalest->trusted_until()) stalest = &point;
   }
   if (stalest == nullptr) return Time::max();
-  if (is_unvisited()) trusted += kUnvisitedTrust;
   if (context_.scheduler.now() < trusted) return trusted;
   stalest->probe();
   return Time::max();

@@ -7,7 +7,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import SocksError, eventually, read_exactly
+from harness import SocksError, eventually, known_issue, promised, read_exactly
 from harness.replicas import service_of, serving
 from harness.servers import running
 
@@ -39,10 +39,11 @@ http.server.ThreadingHTTPServer(("", 80), Chat).serve_forever()
 """
 
 
-def start_far_away(lab, script, **streams):
+def start_far_away(lab, script, round_trip_ms=10, **streams):
     """Moves the test to a machine of its own. Returns the server's process and its address."""
+    scenario = Scenario(0, [Group("a"), Group("b")], round_trip_ms=round_trip_ms)
     try:
-        fabric = lab.enter_context(Fabric(Scenario(0, [Group("a"), Group("b")], round_trip_ms=10)))
+        fabric = lab.enter_context(Fabric(scenario))
     except PermissionError:
         pytest.skip("making network namespaces needs root")
     here, there = fabric.networks
@@ -70,6 +71,20 @@ def test_a_crowd_that_is_larger_than_its_backlog_is_served_or_busy(lab, loops, p
     assert greeting(0) == b"hello"
     with ThreadPoolExecutor(100) as crowd:
         assert set(crowd.map(greeting, range(200))) - {BUSY} == {b"hello"}
+
+
+@known_issue
+def test_a_distant_backend_with_room_takes_a_whole_crowd(lab):
+    _, backend = start_far_away(lab, GREETER.replace("backlog=5", "backlog=500"), 200)
+    network = lab.network(relays=12, authorities=1)
+    host, client = lab.host(network, {80: backend}), lab.client(network)
+    address = host.address
+    eventually(lambda: host.status()["healthy"])
+    with ThreadPoolExecutor(150) as crowd:
+        tries = [crowd.submit(lambda: client.connect(address).close()) for _ in range(150)]
+    errors = {it.exception().code for it in tries if it.exception()}
+    with promised():
+        assert BUSY not in errors
 
 
 def test_pings_that_only_its_kernel_takes_hide_no_hang(lab):

@@ -10,6 +10,7 @@ from contextlib import suppress
 from harness import SocksError, echo, eventually, read_exactly, run
 from harness.known import known_issue, promised
 from harness.machines import Machine
+from test_operators import metrics
 from test_without_pins import pins_of
 
 
@@ -66,14 +67,14 @@ def test_one_colours_outage_does_not_stop_the_other_colours_repairs(lab):
 ROOM = 1_000_000
 
 
-def near_its_quota(lab, network, node, quota, used=None):
+def near_its_quota(lab, network, node, quota, *more, used=None):
     """The relay restarted, by default with ROOM left before the hundredth that it keeps back."""
     network.stop(node)
     flags = ["--network", network.file, "--listen", node.listen, "--quota", f"{quota}GB"]
     same_state = ["sh", "-c", 'ln -sfn "$0" "$(eval echo \\${$#})" && exec "$@"', node.state]
     day = int(time.time()) // 86400 - 20
     (node.state / "traffic").write_text(f"traffic 1\n{day} {used or quota * 990_000_000 - ROOM}\n")
-    relay = lab.daemon("relay", *flags, prefix=same_state)
+    relay = lab.daemon("relay", *flags, *more, prefix=same_state)
     eventually(lambda: relay.status().get("listed"), "the relay to be back")
     return relay, day
 
@@ -106,6 +107,13 @@ def test_a_visitor_who_spends_a_guards_quota_does_not_move_the_host(lab):
         exchange(stream)
     assert carried(guard) > before + 4 * ROOM
     assert guard.status()["healthy"] and "--quota" in guard.status()["quota"]
+
+
+def test_a_guard_past_its_quota_says_so_in_its_metrics(lab):
+    network, port = lab.network(authorities=1, relays=16), lab.port()
+    node = pins_of(lab.client(network), network.relays())[0]
+    near_its_quota(lab, network, node, 10_000, f"--metrics=127.0.0.1:{port}", used=10**13)
+    eventually(lambda: metrics(port)["lanternhouse_relay_past_quota"] == 1)
 
 
 @known_issue

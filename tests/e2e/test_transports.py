@@ -83,6 +83,20 @@ def test_capitals_that_are_only_the_typists_do_no_harm(lab, network):
     assert start_bridge(lab, network, "--transport=Obfs4").lines()[0].startswith("obfs4 ")
 
 
+def test_a_bridge_is_unhealthy_while_its_transport_is_frozen(lab, network):
+    script = lab.folder("transport") / "script"
+    script.write_text(f"echo $$ > {script}.pid; exec obfs4proxy")
+    bridge = start_bridge(lab, network, f"--transport-program=sh {script}")
+    eventually(lambda: bridge.status().get("healthy"))
+    transport = int(script.with_suffix(".pid").read_text())
+    os.kill(transport, signal.SIGSTOP)
+    try:
+        eventually(lambda: "takes no connections" in bridge.status().get("trouble", ""))
+    finally:
+        os.kill(transport, signal.SIGCONT)
+    eventually(lambda: bridge.status()["healthy"])
+
+
 def test_a_transports_standard_error_is_not_logged(lab, network):
     bridge = scripted_bridge(lab, network, "echo 192.0.2.7 >&2", "cat")
     bridge.stop()

@@ -7,6 +7,7 @@
 #include "authority/census.h"
 #include "authority/decide.h"
 #include "authority/reports.h"
+#include "authority/status.h"
 #include "roster/classes.h"
 #include "support/manual_scheduler.h"
 #include "support/test_network.h"
@@ -273,6 +274,13 @@ TEST_F(Rules, SoIsOneThatCannotStore) {
   EXPECT_EQ(ring()->seats(0), seats);
   run(4s);
   EXPECT_FALSE(ring()->has(seats[0]));
+}
+
+TEST_F(Rules, SeatsThatCannotStoreStillCountTowardsAFetch) {
+  found(24);
+  for (const NodeId& seat : ring()->seats(0)) cannot_store_.insert(seat);
+  run(2s);
+  EXPECT_EQ(arcs_without_quorum(view_, &census_), 0U);
 }
 
 TEST_F(Rules, NoSeatGoesToARelayThatIsDown) {

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "world.h"
@@ -54,6 +55,25 @@ TEST_F(PointSetTest, PointsThatAreNotHeardStopCountingAsWorking) {
   world_.host_frozen = false;
   world_.clock.advance(40s);
   EXPECT_GE(working(), 1U);
+}
+
+TEST_F(PointSetTest, ThatTakesNoLongerForAServiceWithNoVisitors) {
+  for (int round = 0; round < 5; ++round) {
+    world_.host_frozen = false;
+    world_.clock.advance(20min);
+    ASSERT_EQ(working(), 3U);
+    world_.host_frozen = true;
+    world_.clock.advance(105s);
+    EXPECT_EQ(working(), 0U);
+  }
+}
+
+// A known issue: the promise is expected to fail.
+TEST_F(PointSetTest, FrozenCircuitsCanPassForWorkingUntilTheNextProbe) {
+  world_.clock.advance(1s);
+  world_.host_frozen = true;
+  world_.clock.advance(30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(working(), 0U), "working");
 }
 
 TEST_F(PointSetTest, InALargeNetworkOnlyTheFirstPointIsMendedAtOnce) {
