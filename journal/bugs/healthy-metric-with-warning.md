@@ -14,3 +14,5 @@
 
 **Later.** A standby that is set up by the guide has an old key and new guards on purpose, and so its metric was 0. It still logs that, but its `status` has it as `note`,
 which the metric leaves out: `test_node_health.py::test_a_standby_with_guards_of_its_own_is_healthy_in_its_metrics_too`.
+
+The guide's second host also shares a service, and so still tripped the alert. A host that shares now has the `note` too, once it has heard from another host. A lone one keeps the warning. The same two tests cover both.

@@ -6,8 +6,8 @@
 
 **Cause.** The new process cannot see the old one's streams.
 
-**Fix.** The old process lists the checks that it has passed. For those, silence does not count in the new one until the old one has ended, or a probe has been answered beside its last streams. A bad answer or a refused dial counts as before.
+**Fix.** The old process [says which backends its visitors occupy](restart-hides-hung-backend.md). For those, a check that it had passed counts as passed. A bad answer or a refused dial counts as before.
 
-**Limits.** 0.4.0 sends no such list. A request that begins later, on a connection that a long `--drain` has kept open, is not seen.
+**Limits.** 0.4.0 says neither.
 
 **Test.** `test_health.py::test_an_upload_to_the_only_worker_stops_no_replacement`.

@@ -113,17 +113,25 @@ class Tenure {
       : loan_(std::move(loan)),
         pages_(metrics_pages(daemon, control)),
         metrics_name_(metrics_address ? metrics_address->to_string() : ""),
-        lender_(daemon,
-                {.terms = [&, this]() -> Json {
-                   return {{"services", standing_of(host)}, {"drain_ms", given.drain / 1ms},
-                           {"added", control.bequest()},    {"host-id", to_hex(host.id().bytes)},
-                           {"metrics", metrics_name_},      {"take-over", given.takes_over}};
-                 },
-                 .metrics = [this] { return metrics_ ? metrics_->descriptor() : -1; },
-                 .needs_restart = [&] { return arguments.needs_restart(Reloadable::options()); },
-                 .next_state = [&] { return arguments.reread()["state"].path(); }}) {
+        lender_(
+            daemon,
+            {.terms = [&, this]() -> Json {
+               return {{"services", standing_of(host)},
+                       {"added", control.bequest()},
+                       {"host-id", to_hex(host.id().bytes)},
+                       {"metrics", metrics_name_},
+                       {"take-over", given.takes_over}};
+             },
+             .metrics = [this] { return metrics_ ? metrics_->descriptor() : -1; },
+             .needs_restart = [&] { return arguments.needs_restart(Reloadable::options()); },
+             .next_state = [&] { return arguments.reread()["state"].path(); },
+             .occupied = [&](Time since) { return host.loop_commons()->places_occupied(since); }}) {
     lender_.on_replaced = [this] {
       if (metrics_) metrics_->stop_accepting();
+    };
+    lender_.on_superseded = [&control, this](const std::string& address) {
+      control.end_superseded(address);
+      if (replacement_) replacement_->tell_superseded(address);
     };
     if (loan_.terms.value("metrics", "") != metrics_name_) loan_.metrics = FileDescriptor();
     if (metrics_address && !loan_.metrics)
@@ -136,6 +144,9 @@ class Tenure {
       daemon.take_over();
       host.take_place();
       if (loan_.metrics) metrics_.emplace(daemon.loop(), std::move(loan_.metrics), pages_);
+    };
+    host.on_superseded = [this](const ServiceKey& key) {
+      replacement_->tell_superseded(format_address(key));
     };
     replacement_->on_lender_left = [&daemon] { daemon.say_ready(); };
     replacement_->on_failed = [&](const std::string& why) {

@@ -272,6 +272,12 @@ void ControlServer::handle(const std::string& command, std::vector<std::string> 
   handlers_[command] = {std::move(fields), std::move(handler)};
 }
 
+void ControlServer::close_all_but(const Reply& kept) {
+  listener_.reset();
+  const auto spared = kept.debt_->asker.lock();
+  std::erase_if(connections_, [&](const auto& it) { return it.second != spared; });
+}
+
 void ControlServer::close() {
   listener_.reset();
   connections_.clear();

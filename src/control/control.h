@@ -36,6 +36,7 @@ class Reply {
   void on_hangup(Task task) const;
 
  private:
+  friend class ControlServer;
   struct Debt;
   std::shared_ptr<Debt> debt_;
 };
@@ -65,6 +66,8 @@ class ControlServer {
   void announce(const Json& event);
   bool has_listeners() const;
   Callback<> on_listener;
+  // Stops listening, and ends every connection but the one that `kept` came by.
+  void close_all_but(const Reply& kept);
   // Ends every connection and drops the handlers, before what they refer to is destroyed.
   void close();
 

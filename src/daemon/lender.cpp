@@ -42,14 +42,24 @@ Lender::Lender(Daemon& daemon, Role role) : daemon_(daemon), role_(std::move(rol
   ControlServer& control = daemon.control();
   control.handle("replace", {"pid"}, std::bind_front(&Lender::lend, this));
   control.handle("leave", {}, [this](const Json& /*request*/, const Reply& reply) {
-    leave();
+    leave(reply);
     reply.send({{"leaving", true}});
+  });
+  control.handle("superseded", {"address"}, [this](const Json& request, const Reply& reply) {
+    if (daemon_.lock() >= 0) throw UsageError("no process has taken this host's place");
+    log::info("the process in this host's place has later keys for a service, so that ends here");
+    on_superseded(request.at("address"));
+    reply.send({{"ended", true}});
+  });
+  control.handle("occupied", {}, [this](const Json& /*request*/, const Reply& reply) {
+    reply.send({{"occupied", role_.occupied(daemon_.loop().now() - 2 * kOccupiedGap)}});
   });
   control.handle("restart", {"if-needed"}, std::bind_front(&Lender::restart, this));
 }
 
 void Lender::refuse_changes(const std::string& why) {
-  daemon_.control().allow_only({"status", "list", "leave"}, failure(kBeingReplaced, why));
+  daemon_.control().allow_only({"status", "list", "leave", "superseded", "occupied"},
+                               failure(kBeingReplaced, why));
 }
 
 void Lender::lend(const Json& request, const Reply& reply) {
@@ -66,12 +76,12 @@ void Lender::lend(const Json& request, const Reply& reply) {
     reply.send(terms);
   }));
   daemon_.loop().hold_disk(true);
-  reply.on_hangup(loan_.guard([this] { take_back(); }));
+  reply.on_hangup(loan_.guard([this, reply] { take_back(reply); }));
 }
 
-void Lender::take_back() {
+void Lender::take_back(const Reply& borrower) {
   // This one was frozen, and its `leave` is unread. The folder may have a third owner by now.
-  if (control_file_in(daemon_.lock()) != control_file_) return leave();
+  if (control_file_in(daemon_.lock()) != control_file_) return leave(borrower);
   log::warning("process {} ended before it took this host's place, so this one goes on",
                *borrower_);
   loan_.renew();
@@ -80,13 +90,14 @@ void Lender::take_back() {
   daemon_.control().allow_all();
 }
 
-void Lender::leave() {
+void Lender::leave(const Reply& borrower) {
   if (!borrower_) throw UsageError("no process is starting in this host's place");
   const int pid = *std::exchange(borrower_, std::nullopt);
   loan_.renew();
   log::info("process {} has taken this host's place; finishing its streams", pid);
   refuse_changes(fmt::format("process {} has taken this host's place", pid));
-  last_requests_.start(kLastRequests, [this] { daemon_.control().close(); });
+  last_requests_.start(kLastRequests,
+                       [this, borrower] { daemon_.control().close_all_but(borrower); });
   on_replaced();
   daemon_.give_way_to(pid);
   start_limit_.stop();

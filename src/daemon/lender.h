@@ -6,7 +6,7 @@
 // The running host's side of `serve --replace`. See docs/protocol/replace.md.
 namespace lh {
 
-// Answers `replace`, `leave` and `restart`.
+// Answers `restart`, and the requests of the process that takes its place.
 class Lender {
  public:
   struct Role {
@@ -18,17 +18,21 @@ class Lender {
     std::function<bool()> needs_restart;
     // The state folder that its file names now.
     std::function<Path()> next_state;
+    // See LoopCommons::places_occupied.
+    std::function<std::vector<std::string>(Time since)> occupied;
   };
 
   Lender(Daemon& daemon, Role role);
 
   // Another process has taken its place, and it is about to drain.
   Callback<> on_replaced;
+  // After that: a later process has later keys for that address.
+  Callback<const std::string&> on_superseded;
 
  private:
   void lend(const Json& request, const Reply& reply);
-  void take_back();
-  void leave();
+  void take_back(const Reply& borrower);
+  void leave(const Reply& borrower);
   void restart(const Json& request, const Reply& reply);
   void limit_start(const Process& process);
   void fail_restart(const std::string& why);

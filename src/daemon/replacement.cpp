@@ -24,9 +24,8 @@ constexpr Duration kStartForEach = 50ms;
 constexpr Duration kLookGap = 20ms;
 // For one more service to catch up.
 constexpr Duration kLongestStandstill = 30s;
-// For the requests that a leaving host's visitors had on their way.
-constexpr Duration kLastStreams = Sessions::kLeastIdle + 1s;
-constexpr Duration kExitGap = 250ms;
+// For services that were held back to publish, while the lender still serves them.
+constexpr Duration kLongestOverlap = 5s;
 
 // Why this host cannot yet stand in for the lender, for one service.
 std::optional<std::string> shortfall(const Json& before, const Json& now) {
@@ -71,6 +70,8 @@ Json standing_of(Host& host) {
   for (Json& service : services) {
     Service& running = host.require(service["name"]);
     service["settled"] = running.settled();
+    service["keys"] =
+        to_hex(hash("key generation", {running.identity().terms().generation.salt}).bytes);
     service["passed"] = running.sessions().passed_checks();
   }
   return services;
@@ -80,22 +81,37 @@ Replacement::Replacement(SystemLoop& loop, Host& host, Loan& loan)
     : loop_(loop),
       host_(host),
       lender_(loop.adopt(loan.lender.release())),
-      watchdog_(std::move(loan.watchdog)),
-      lenders_pid_(loan.terms.value("pid", 0)),
-      lenders_drain_(loan.terms.value("drain_ms", std::int64_t{0}) * 1ms) {
-  for (const Json& service : loan.terms.at("services")) {
+      watchdog_(std::move(loan.watchdog)) {
+  for (const Json& service : loan.terms.at("services"))
     before_.emplace(service.at("address"), service);
-    if (Service* own = host.find(service.at("name")))
-      own->sessions().take_word(service.value("passed", std::vector<std::string>()), predecessor_);
+  for (const Json& now : standing_of(host)) {
+    const auto before = before_.find(now["address"].get<std::string>());
+    if (before == before_.end()) continue;
+    const Json& was = before->second;
+    Service& own = host.require(now["name"]);
+    own.sessions().take_word(was.value("passed", std::vector<std::string>()));
+    const bool has_other_keys = was.value("keys", now["keys"]) != now["keys"];
+    if (has_other_keys) superseded_.push_back(before->first);
+    // Its descriptor would shut the lender or its visitors out, or let strangers in.
+    if (has_other_keys || was.at("private") != now["private"] ||
+        was.contains("any_key") != now.contains("any_key")) {
+      own.hold_back(true);
+      held_back_.push_back(now["name"]);
+    }
   }
-  lender_->when_readable([this] { read(); });
+  lender_.on_answer = [this](const Json& answer) { take(answer); };
+  lender_.on_ended = [this] {
+    next_tick_.stop();
+    note_lender_left();
+  };
   next_look_.start(0s, [this] { look(); });
-  keep_alive();
+  tick();
 }
 
-void Replacement::keep_alive() {
-  watchdog_->feed(kLongestFreeze);
-  next_feed_.start(1s, [this] { keep_alive(); });
+void Replacement::tick() {
+  next_tick_.start(kOccupiedGap, [this] { tick(); });
+  if (watchdog_) watchdog_->feed(kLongestFreeze);
+  if (lender_.is_idle()) lender_.send({{"command", "occupied"}});
 }
 
 void Replacement::look() {
@@ -108,19 +124,29 @@ void Replacement::look() {
     if (lack && ++behind == 1)
       why = fmt::format("service '{}': {}", service.value("name", ""), *lack);
   }
-  if (behind == 0) {
-    if (!commit()) return;
-    // A lender that has died is noticed by `read`.
-    lender_->write(bytes_of(json_line({{"command", "leave"}}) + "\n"));
+  if (!watchdog_ && (behind == 0 || began >= deadline_)) {
+    lender_.send({{"command", "leave"}});
+    told_to_leave_ = true;
+    for (const std::string& address : superseded_) tell_superseded(address);
     return;
   }
-  if (behind < fewest_behind_) {
+  if (behind == 0) {
+    if (!commit()) return;
+    deadline_ = began + (held_back_.empty() ? 0s : kLongestOverlap);
+    return next_look_.start(0s, [this] { look(); });
+  }
+  if (watchdog_ && behind < fewest_behind_) {
     fewest_behind_ = behind;
     deadline_ = began + kLongestStandstill;
   }
   if (began >= deadline_) return on_failed(why);
   // With thousands of services a look takes a while, and must leave the loop most of its time.
   next_look_.start(kLookGap + 10 * (loop_.now() - began), [this] { look(); });
+}
+
+void Replacement::tell_superseded(const std::string& address) {
+  if (!told_to_leave_) return superseded_.push_back(address);
+  lender_.send({{"command", "superseded"}, {"address", address}});
 }
 
 bool Replacement::commit() {
@@ -131,34 +157,22 @@ bool Replacement::commit() {
     on_failed(error.what());
     return false;
   }
-  next_feed_.stop();
   watchdog_.reset();
-  allow_for_drain();
+  for (const std::string& name : held_back_) {
+    if (Service* service = host_.find(name)) service->hold_back(false);
+  }
   return true;
 }
 
-// All that can come is the answer to `leave`, or the end.
-void Replacement::read() {
-  ByteArray<256> block{};
-  if (lender_->read(block).status == Transfer::kWouldBlock) {
-    return lender_->when_readable([this] { read(); });
-  }
+void Replacement::take(const Json& answer) {
+  for (const std::string& place : answer.value("occupied", std::vector<std::string>()))
+    host_.loop_commons()->record_of(place)->occupied = loop_.now();
+  if (answer.contains("leaving")) note_lender_left();
+}
+
+void Replacement::note_lender_left() {
   next_look_.stop();
-  if (!commit()) return;
-  allow_for_drain();
-  on_lender_left();
-}
-
-void Replacement::allow_for_drain() {
-  if (!predecessor_) return;
-  predecessor_->opens_streams_until = loop_.now() + kLastStreams;
-  await_exit(loop_.now() + lenders_drain_);
-}
-
-void Replacement::await_exit(Time latest) {
-  if (loop_.now() >= latest || (kill(lenders_pid_, 0) != 0 && errno == ESRCH))
-    return predecessor_.reset();
-  exit_watch_.start(kExitGap, [this, latest] { await_exit(latest); });
+  if (!std::exchange(lender_left_, true) && commit()) on_lender_left();
 }
 
 }  // namespace lh

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "daemon/lender_link.h"
 #include "runtime/state_folder.h"
 #include "runtime/system_loop.h"
 #include "runtime/watchdog.h"
@@ -14,6 +15,8 @@ namespace lh {
 inline constexpr Duration kLongestFreeze = 30s;
 // The same before its loop runs, when it may be waiting for a transport.
 inline constexpr Duration kLongestStart = 60s;
+// How often it asks which backends the old one's visitors keep from answering a probe.
+inline constexpr Duration kOccupiedGap = 500ms;
 
 // A state folder, and what came with it if a running host lent it.
 struct Loan {
@@ -31,7 +34,8 @@ struct Loan {
 // waits, and borrows from whichever is left. `services` is how many are configured. Throws Error.
 Loan borrow_folder(const Path& state, std::size_t services);
 
-// Each service's health, whether it is `settled`, and the checks that it has `passed`.
+// Each service's health, whether it is `settled`, the checks that it has `passed`, and a name for
+// its `keys`.
 Json standing_of(Host& host);
 
 // Waits until this host does all that the lender did, and then tells that to leave.
@@ -43,6 +47,9 @@ class Replacement {
   // This host is stopping, so the lender must stay.
   void call_off() { next_look_.stop(); }
 
+  // The service has later keys now, so no revocation would reach the lender, which must end it.
+  void tell_superseded(const std::string& address);
+
   // Must put this host's control socket in place, which decides the replacement, or throw Error.
   Callback<> on_succeeded;
   Callback<std::string> on_failed;
@@ -50,29 +57,28 @@ class Replacement {
   Callback<> on_lender_left;
 
  private:
-  void keep_alive();
+  void tick();
   void look();
   bool commit();
-  void read();
-  void allow_for_drain();
-  void await_exit(Time latest);
+  void take(const Json& answer);
+  void note_lender_left();
 
   SystemLoop& loop_;
   Host& host_;
-  std::unique_ptr<Socket> lender_;
+  LenderLink lender_;
+  bool lender_left_ = false;
   // Null once this host has taken the lender's place.
   std::unique_ptr<Watchdog> watchdog_;
-  Timer next_feed_{loop_};
   // The lender's health, by each service's address.
   std::map<std::string, Json> before_;
+  // The names of the services that are held back, and the addresses of those with other keys.
+  std::vector<std::string> held_back_;
+  std::vector<std::string> superseded_;
+  bool told_to_leave_ = false;
   std::size_t fewest_behind_ = SIZE_MAX;
   Time deadline_;
   Timer next_look_{loop_};
-  // Null once the lender has ended.
-  std::shared_ptr<Predecessor> predecessor_ = std::make_shared<Predecessor>();
-  int lenders_pid_;
-  Duration lenders_drain_;
-  Timer exit_watch_{loop_};
+  Timer next_tick_{loop_};
 };
 
 }  // namespace lh

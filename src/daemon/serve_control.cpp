@@ -207,6 +207,15 @@ void HostControl::end(const std::string& name, std::string_view error, std::stri
   host_.remove(name);
 }
 
+void HostControl::end_superseded(const std::string& address) {
+  const auto parsed = parse_address(address);
+  const auto* key = std::get_if<ServiceKey>(&parsed);
+  const auto name = key != nullptr ? host_.name_of(*key) : std::nullopt;
+  if (!name) return;
+  if (added_.contains(*name)) return end(*name, "failed", "the service's keys were superseded");
+  host_.remove(*name);
+}
+
 void HostControl::remove(const Json& request, const Reply& reply) {
   const std::string name = fields(request)["name"].word();
   host_.require(name);
@@ -222,11 +231,10 @@ void HostControl::list(const Reply& reply) {
   for (const std::string& name : host_.names()) {
     const Service& service = host_.require(name);
     const char* kind = added_.contains(name) ? "added" : "configured";
-    services.push_back(
-        {{"name", name},
-         {"address", format_address(service.key())},
-         {"kind", is_ephemeral(name) ? "ephemeral" : kind},
-         {"reachable", !service.trouble() && !service.identity().terms().retirement}});
+    services.push_back({{"name", name},
+                        {"address", format_address(service.key())},
+                        {"kind", is_ephemeral(name) ? "ephemeral" : kind},
+                        {"reachable", service.reachable()}});
   }
   reply.send({{"services", services}});
 }

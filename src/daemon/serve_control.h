@@ -19,6 +19,8 @@ class HostControl {
 
   // Answers the `add` that waits for this service. False if its address is yet to be printed.
   bool reached(const std::string& name);
+  // Resets the streams of the service with that address, if there is one.
+  void end_superseded(const std::string& address);
   bool is_ephemeral(const std::string& name) const;
   // The services that were added to last, for the process that replaces this one to `inherit`.
   Json bequest() const;

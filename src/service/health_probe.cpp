@@ -61,14 +61,11 @@ void HealthProbe::judge_silence() {
   ++*unanswered_;
   ++silent_;
   BackendUse& use = use_();
-  if (!predecessor_.expired()) {
-    use.note_occupied();
-    if (!judged_ && unanswered_ >= kOverdue) judge(std::nullopt);
-  }
   if (unanswered_ >= kLate) use.survey();
   const BackendRecord& record = use.record();
   if (record.occupied.load() > explained_ ||
       (record.kept_quiet.load() > explained_ && (failure_ || !could_yield()))) {
+    if (vouched_ && !judged_ && unanswered_ >= kOverdue) judge(std::nullopt);
     return restart_silence();
   }
   if (silent_ >= kHung) {
@@ -145,8 +142,6 @@ void HealthProbe::take_answer(unsigned status) {
     return;
   }
   use_().note_answer(connected_at_);
-  const auto other = predecessor_.lock();
-  if (other && connected_at_ > other->opens_streams_until) predecessor_.reset();
   is_good(status) ? pass() : fail(fmt::format("answers {}", status));
 }
 

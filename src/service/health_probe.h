@@ -3,7 +3,6 @@
 #include "http/http_message.h"
 #include "service/backend.h"
 #include "service/backend_use.h"
-#include "service/predecessor.h"
 
 namespace lh {
 
@@ -15,9 +14,9 @@ class HealthProbe {
   HealthProbe(Loop& loop, const Backend& backend, std::function<BackendUse&()> use,
               std::string request);
 
-  // That process has found it well. Its visitors cannot be seen from here, so silence does not
-  // count until it has ended, or a probe has been answered beside the last of them.
-  void take_word(std::weak_ptr<const Predecessor> other) { predecessor_ = std::move(other); }
+  // The process that this one replaces has found it well. That stands in for a first answer, if
+  // visitors keep the backend from giving one.
+  void take_word() { vouched_ = true; }
 
   // How it fails, as in "answers 503".
   const std::optional<std::string>& failure() const { return failure_; }
@@ -63,7 +62,7 @@ class HealthProbe {
   // Since the first of a run of bad answers.
   std::optional<int> failing_;
   Time explained_;
-  std::weak_ptr<const Predecessor> predecessor_;
+  bool vouched_ = false;
 
   int passes_ = 0;
   bool judged_ = false;

@@ -330,6 +330,7 @@ Service& Host::install(StoredService found) {
     entry.service->withdraw();
     entry.service.reset();
     on_service_changed(name);
+    on_superseded(found.identity->key());
   }
   entry.clients->on_change = nullptr;
   entry.clients->configure(found, on_trial_);
@@ -340,7 +341,8 @@ Service& Host::install(StoredService found) {
   names_by_key_[entry.service->key()] = name;
   if (stored && origin_.began_without_guards() && !made_.contains(name)) {
     if (!std::exchange(new_guards_, true)) log::warning("{}", kLostGuards);
-    lost_guards_ |= entry.config.precedence != Precedence::kStandby;
+    if (entry.config.precedence != Precedence::kStandby)
+      (entry.config.shared ? shares_old_key_ : lost_guards_) = true;
   }
   return *entry.service;
 }
@@ -442,6 +444,11 @@ void Host::await_drained(Time deadline, const Task& done) {
   });
 }
 
+bool Host::has_lost_guards() const {
+  const auto is_further = [](const auto& it) { return it.second.service->has_met_other_host(); };
+  return lost_guards_ || (shares_old_key_ && std::ranges::none_of(services_, is_further));
+}
+
 Json Host::status() const { return report(&Service::status); }
 
 Json Host::health() const { return report(&Service::health); }
@@ -470,7 +477,7 @@ Json Host::report(Json (Service::*of_each)()) const {
   }
   Json status{{"healthy", !trouble}};
   if (trouble) status["trouble"] = *trouble;
-  if (new_guards_) status[lost_guards_ ? "warning" : "note"] = kLostGuards;
+  if (new_guards_) status[has_lost_guards() ? "warning" : "note"] = kLostGuards;
   status["services"] = std::move(services);
   const auto& [amber, blue] = upkeep_;
   status["joining"] = amber.admission.running() + blue.admission.running();

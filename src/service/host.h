@@ -78,6 +78,10 @@ class Host {
   Service& require(const std::string& name) { return *entry(name).service; }
   const ServiceConfig& config_of(const std::string& name) { return entry(name).config; }
   std::vector<std::string> names() const;
+  std::optional<std::string> name_of(const ServiceKey& key) const {
+    const auto found = names_by_key_.find(key);
+    return found != names_by_key_.end() ? std::optional(found->second) : std::nullopt;
+  }
   const Secret& id() const { return commons_.host_id; }
   std::shared_ptr<LoopCommons> loop_commons() const { return commons_.sessions.servers.commons; }
 
@@ -103,7 +107,9 @@ class Host {
   Callback<const std::string&, const ServiceKey&> on_reachable;
   // It comes inside the call that removes the service.
   Callback<const std::string&, const ServiceKey&> on_removed;
-  // Before either of those, and inside any call that configures the service.
+  // A reload has brought that service later keys, or its retirement.
+  Callback<const ServiceKey&> on_superseded;
+  // Before `on_reachable` and `on_removed`, and inside any call that configures the service.
   Callback<const std::string&> on_service_changed;
 
  private:
@@ -129,6 +135,7 @@ class Host {
   void apply(Entry& entry, const Identity& identity);
   Entry& entry(const std::string& name);
   Json report(Json (Service::*of_each)()) const;
+  bool has_lost_guards() const;
   void take_pulse();
   void remind();
   void await_drained(Time deadline, const Task& done);
@@ -149,8 +156,10 @@ class Host {
   Digest relays_up_;
   WallTime signed_time_{};
   RosterView::Subscription subscription_;
-  // It has drawn guards for an old key. That is amiss, unless it is a standby, which needs its own.
+  // It has drawn guards for an old key. That is amiss, unless it is a further host, which needs its
+  // own. A standby is one. One that shares proves to be when it meets another.
   bool new_guards_ = false;
+  bool shares_old_key_ = false;
   bool lost_guards_ = false;
   bool on_trial_;
   bool draining_ = false;

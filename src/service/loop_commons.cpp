@@ -62,6 +62,17 @@ std::shared_ptr<BackendRecord> LoopCommons::record_of(const std::string& place) 
   return made;
 }
 
+std::vector<std::string> LoopCommons::places_occupied(Time since) const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<std::string> places;
+  for (const auto& [place, held] : records_) {
+    const auto record = held.lock();
+    if (record && std::max(record->occupied.load(), record->kept_quiet.load()) > since)
+      places.push_back(place);
+  }
+  return places;
+}
+
 ByteArray<16> LoopCommons::claim_alias(Random& random) {
   const std::scoped_lock lock(mutex_);
   ByteArray<16> alias{};

@@ -53,6 +53,8 @@ class DialTurn {
 class LoopCommons {
  public:
   std::shared_ptr<BackendRecord> record_of(const std::string& place);
+  // Those whose record shows a reason to leave a probe unanswered, since then.
+  std::vector<std::string> places_occupied(Time since) const;
 
   // A random alias for a session. Its source address comes again only after all others, and once it
   // is released.

@@ -1,6 +1,16 @@
 #include "service/other_hosts.h"
 
 namespace lh {
+namespace {
+
+bool is_elsewhere(const InstanceId& instance, const ServiceKey& service,
+                  const HostCommons& commons) {
+  return std::ranges::none_of(commons.sessions.servers.commons->loops(), [&](const Secret& id) {
+    return instance_host(id, service) == instance.host;
+  });
+}
+
+}  // namespace
 
 std::uint32_t instance_host(const Secret& host_id, const ServiceKey& service) {
   return load<std::uint32_t>(derive(host_id, "instance host", {service.bytes}).bytes);
@@ -18,15 +28,18 @@ bool is_own_host(const Secret& host_id, const ServiceKey& service, std::uint32_t
 
 bool is_well_elsewhere(const ServiceKey& service, const Membership& membership,
                        const HostCommons& commons) {
-  const std::vector<Secret> loops = commons.sessions.servers.commons->loops();
   return std::ranges::any_of(membership.siblings(), [&](const auto& known) {
-    const Membership::Sibling& sibling = known.second;
-    const auto is_its_loop = [&](const Secret& id) {
-      return instance_host(id, service) == known.first.host;
-    };
-    return sibling.liveness != Membership::Liveness::kSilent &&
-           sibling.priority.fitness == wire::Fitness::kWell &&
-           std::ranges::none_of(loops, is_its_loop);
+    return known.second.liveness != Membership::Liveness::kSilent &&
+           known.second.priority.fitness == wire::Fitness::kWell &&
+           is_elsewhere(known.first, service, commons);
+  });
+}
+
+bool is_alive_elsewhere(const ServiceKey& service, const Membership& membership,
+                        const HostCommons& commons) {
+  return std::ranges::any_of(membership.siblings(), [&](const auto& known) {
+    return known.second.liveness == Membership::Liveness::kAlive &&
+           is_elsewhere(known.first, service, commons);
   });
 }
 

@@ -17,5 +17,8 @@ bool is_own_host(const Secret& host_id, const ServiceKey& service, std::uint32_t
 // Whether another host could take over. This one's other loops have its backends, and do not count.
 bool is_well_elsewhere(const ServiceKey& service, const Membership& membership,
                        const HostCommons& commons);
+// Whether another host has been heard, and not since found silent.
+bool is_alive_elsewhere(const ServiceKey& service, const Membership& membership,
+                        const HostCommons& commons);
 
 }  // namespace lh

@@ -135,9 +135,8 @@ std::optional<std::string> PortHealth::passed_check() const {
   return probe_ && is_known() && !ailment() ? std::optional(check_) : std::nullopt;
 }
 
-void PortHealth::take_word(const std::vector<std::string>& passed,
-                           const std::shared_ptr<const Predecessor>& other) {
-  if (probe_ && std::ranges::count(passed, check_) > 0) probe_->take_word(other);
+void PortHealth::take_word(const std::vector<std::string>& passed) {
+  if (probe_ && std::ranges::count(passed, check_) > 0) probe_->take_word();
 }
 
 std::optional<std::string> PortHealth::ailment() const {

@@ -4,7 +4,6 @@
 
 #include "service/backend.h"
 #include "service/config.h"
-#include "service/predecessor.h"
 
 namespace lh {
 
@@ -46,8 +45,7 @@ class PortHealth {
   // Names its backend and probe, if those are well.
   std::optional<std::string> passed_check() const;
   // See HealthProbe::take_word. It does so if its own check is among those.
-  void take_word(const std::vector<std::string>& passed,
-                 const std::shared_ptr<const Predecessor>& other);
+  void take_word(const std::vector<std::string>& passed);
 
   // See HealthProbe.
   std::function<bool()> could_yield;

@@ -33,6 +33,10 @@ bool shuts_out(const Readers& before, const Readers& now) {
          }));
 }
 
+std::string left_out() {
+  return fmt::format("{} other hosts have its key, and a descriptor lists no more", kMostInstances);
+}
+
 std::size_t most_points(const Readers& readers) {
   return readers ? kSmallPrivatePoints : kSmallPoints;
 }
@@ -98,8 +102,13 @@ void Service::shut() {
   sessions_.abort();
 }
 
+void Service::hold_back(bool held) {
+  if (!std::exchange(held_back_, held) || held) return;
+  follow_points();
+}
+
 bool Service::has_descriptor() const {
-  if (siblings_.superseded()) return false;
+  if (siblings_.superseded() || held_back_) return false;
   if (retirement()) return network_.online();
   return membership_.may_publish() && !points_.listed().empty();
 }
@@ -209,6 +218,7 @@ void Service::stay_alert() {
 void Service::follow_membership() {
   if (siblings_.superseded() && !shut_) shut();
   if (!alert_.running()) stay_alert();
+  if (!has_met_other_host_) has_met_other_host_ = is_alive_elsewhere(key(), membership_, commons_);
   follow_role();
   reception_.review_held();
   gate_.review();
@@ -316,7 +326,7 @@ void Service::follow_points() {
   } else if (const auto since = std::exchange(cut_off_, std::nullopt)) {
     note_return(now - *since);
   }
-  if (network_.online() && !shut_) siblings_.start();
+  if (network_.online() && !shut_ && !held_back_) siblings_.start();
   siblings_.set_cut_off(cut_off_.has_value());
 }
 
@@ -428,10 +438,7 @@ std::optional<std::string> Service::trouble() const {
   if (!serving() && !identity_.can_sign_at(network_time()))
     return "there is no signing key for this period";
   if (!serving()) return "it is checking that no other host serves it";
-  if (find_instance(membership_.contents(), instance()) == nullptr) {
-    return fmt::format("{} other hosts have its key, and a descriptor lists no more",
-                       kMostInstances);
-  }
+  if (find_instance(membership_.contents(), instance()) == nullptr) return left_out();
   // While a new revision is on its way, the last one serves if it names a point that still works.
   const Publisher::Status published = publisher_.status();
   if (published.findable || (published.revision > 0 && points_.working(found_) > 0)) {
@@ -439,6 +446,12 @@ std::optional<std::string> Service::trouble() const {
   }
   return "its descriptor is not published" +
          (published.trouble.empty() ? "" : ": " + published.trouble);
+}
+
+bool Service::settled() const {
+  if (held_back_) return retirement() ? network_.online() : points_.working(points_.listed()) > 0;
+  const auto why = trouble();
+  return !why || (standing_by() && membership_.introduced()) || why == left_out();
 }
 
 std::optional<std::string> Service::warning() const {

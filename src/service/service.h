@@ -74,6 +74,9 @@ class Service {
   void configure(const Identity& identity, const ServiceConfig& config);
   // Its keeper has changed the record of clients.
   void follow_clients();
+  // While it is held back, nobody hears of it, and it is settled once it could publish. Only before
+  // the loop has run can it be held.
+  void hold_back(bool held);
   void renew_points() { points_.renew(); }
   // Tells its points that it is ending.
   void withdraw() { points_.withdraw(); }
@@ -86,8 +89,13 @@ class Service {
   bool standing_by() const {
     return membership_.role() == Membership::Role::kStandingBy && !stopping_ && !shut_;
   }
-  // It is reachable, or stands by for a host that has its entry.
-  bool settled() const { return !trouble() || (standing_by() && membership_.introduced()); }
+  // A visit would reach it now. Every report of that comes from here.
+  bool reachable() const { return !trouble() && !retirement(); }
+  // It is reachable, or stands by for a host that has its entry, or lacks only a place in the
+  // descriptor.
+  bool settled() const;
+  // Whether it has ever heard from another host, and not just from this one's loops or runs.
+  bool has_met_other_host() const { return has_met_other_host_; }
   bool has_been_reachable() const { return announced_; }
   // The host's network is back.
   void wake();
@@ -180,7 +188,9 @@ class Service {
   // The last that it had, looking apart.
   Membership::Role role_ = Membership::Role::kLooking;
   bool announced_ = false;
+  bool has_met_other_host_ = false;
   bool stopping_ = false;
+  bool held_back_ = false;
   // It is retired or superseded, and so has no points or sessions.
   bool shut_ = false;
   Time leave_by_ = Time::max();

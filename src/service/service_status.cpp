@@ -41,7 +41,7 @@ Json Service::health() {
   const auto why = trouble();
   Json health;
   health["address"] = address_;
-  health["reachable"] = !why && !retirement();
+  health["reachable"] = reachable();
   if (siblings_.superseded()) health["superseded"] = true;
   health["retired"] = retirement().has_value();
   health["ports_down"] = sessions_.ports_down();

@@ -81,10 +81,9 @@ std::vector<std::string> Sessions::passed_checks() const {
   return passed;
 }
 
-void Sessions::take_word(const std::vector<std::string>& passed,
-                         const std::shared_ptr<const Predecessor>& other) {
+void Sessions::take_word(const std::vector<std::string>& passed) {
   for (const auto& [port, offer] : offers_) {
-    if (offer.health) offer.health->take_word(passed, other);
+    if (offer.health) offer.health->take_word(passed);
   }
 }
 

@@ -71,8 +71,7 @@ class Sessions {
   bool is_health_known() const;
   // For a process that replaces this one, and from one that this replaces. See PortHealth.
   std::vector<std::string> passed_checks() const;
-  void take_word(const std::vector<std::string>& passed,
-                 const std::shared_ptr<const Predecessor>& other);
+  void take_word(const std::vector<std::string>& passed);
   // Whether the host has room for a new session for that port.
   bool has_room(std::uint16_t port) const;
   // Whether that port's backend is so far behind that new visitors should be turned away.

@@ -9,7 +9,7 @@ import time
 from contextlib import ExitStack, contextmanager, suppress
 
 import pytest
-from harness import SocksError, eventually, read_all, read_exactly, run
+from harness import SocksError, echo, eventually, read_all, read_exactly, run
 from harness.replicas import Replicas, service_of, serving, visit
 from harness.servers import running
 
@@ -231,6 +231,19 @@ def test_an_upload_to_the_only_worker_stops_no_replacement(lab, network, client)
     assert old.wait() == 0
     os.kill(server.pid, signal.SIGSTOP)
     eventually(lambda: "does not answer" in service_of(new).get("unwell", ""))
+
+
+def test_a_replaced_process_that_still_drains_hides_no_hang(lab, network, client):
+    site = Replicas(lab, network)
+    flags = "--health=80=/health", f"--port=7={lab.backend(echo).target}", "--drain=10m"
+    old = site.start("a", *flags)
+    assert old.address and eventually(lambda: "checking" not in service_of(old))
+    with client.connect(site.address, 7):
+        new = site.replace(old, "a", *flags)
+        eventually(lambda: new.status().get("pid") == new.pid)
+        site.origins["a"].hang()
+        eventually(lambda: "does not answer" in service_of(new).get("unwell", ""))
+        assert old.running()
 
 
 @pytest.mark.parametrize("filler", [1, 17000], ids=["plain", "huge head"])

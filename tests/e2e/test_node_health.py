@@ -5,6 +5,7 @@ import re
 import shutil
 import subprocess
 
+import pytest
 from harness import BINARY, Host, eventually, run
 from harness.drops import after
 from harness.scenarios import needs_namespaces
@@ -58,9 +59,10 @@ def test_a_relay_with_a_hung_disk_is_unwell(lab):
     eventually(lambda: "stopped answering" in relay.status().get("trouble", ""), "the trouble")
 
 
-def test_the_healthy_metric_counts_a_warning(lab, network):
+@pytest.mark.parametrize("flags", [[], ["--shared", "--loops=2"]], ids=["plain", "shared"])
+def test_the_healthy_metric_counts_a_warning(lab, network, flags):
     port = lab.port()
-    host = lab.host(network, {80: lab.site({})}, "--metrics", f"127.0.0.1:{port}")
+    host = lab.host(network, {80: lab.site({})}, "--metrics", f"127.0.0.1:{port}", *flags)
     assert host.address
     eventually(lambda: metrics(port)["lanternhouse_healthy"] == 1)
     host.stop()
@@ -71,14 +73,15 @@ def test_the_healthy_metric_counts_a_warning(lab, network):
     assert metrics(port)["lanternhouse_healthy"] == 0
 
 
-def test_a_standby_with_guards_of_its_own_is_healthy_in_its_metrics_too(lab, network):
+@pytest.mark.parametrize("kind", ["--standby", "--shared"])
+def test_a_standby_with_guards_of_its_own_is_healthy_in_its_metrics_too(lab, network, kind):
     port, site = lab.port(), lab.site({})
-    first = lab.host(network, {80: site})
+    first = lab.host(network, {80: site}, *[kind] * (kind == "--shared"))
     assert first.address
     folder = lab.folder("standby")
     shutil.copytree(first.state / "keys", folder / "state/keys")
     words = ["serve", "--network", network.file, f"--port=80={site.target}", "--framed"]
-    standby = lab.own(Host(folder, [*words, "--standby", "--metrics", f"127.0.0.1:{port}"]))
+    standby = lab.own(Host(folder, [*words, kind, "--metrics", f"127.0.0.1:{port}"]))
     eventually(lambda: standby.status().get("healthy"))
     eventually(lambda: metrics(port)["lanternhouse_healthy"] == 1)
     assert "draws new ones" in standby.status()["note"]

@@ -15,6 +15,7 @@ from harness import BINARY, PATIENCE, Host, echo, eventually, read_all, read_exa
 from harness.enclosed import needs_root
 from harness.replicas import Replicas, service_of, visit
 from harness.valves import Valve
+from test_failed_writes import failing
 from test_health import healthz
 
 
@@ -139,6 +140,31 @@ def test_one_whose_backend_is_down_gives_up(lab, site, old, client):
     eventually(lambda: visit(client, site.address).by == "old" and old.status()["healthy"])
 
 
+@pytest.mark.parametrize("change", ["keys", "private"])
+def test_one_that_fails_has_shut_no_visitor_out(lab, site, old, client, change):
+    """What fails is another service's backend, so this one could publish."""
+    config = lab.folder("config") / "host.toml"
+    table = '[[service]]\nname = "other"\nports.7 = "{}"\n'
+    config.write_text(table.format(lab.backend(echo).target))
+    in_place(both := site.replace(old, "old", "--config", config))
+    assert both.address_of("other") and old.wait() == 0
+    config.write_text(table.format(f"127.0.0.1:{lab.port()}"))
+    if change == "keys":
+        run("service", "retire", "default", "--state", old.state)
+    new = site.replace(old, "new", "--config", config, *["--private"] * (change == "private"))
+    while new.running():
+        assert visit(client, site.address).by == "old"
+        time.sleep(0.5)
+    assert new.wait() == 1 and visit(client, site.address).by == "old"
+
+
+def test_one_that_cannot_open_its_control_socket_leaves_the_old_one(site, old, client):
+    new = site.replace(old, "old", prefix=failing("listen", None, "error=EROFS"))
+    assert new.wait() == 1 and "cannot listen on" in new.log.read_text()
+    assert old.ask("reload")["reloaded"]
+    eventually(lambda: visit(client, site.address).by == "old")
+
+
 @pytest.mark.parametrize("end", [signal.SIGKILL, signal.SIGTERM])
 def test_the_old_one_takes_the_folder_back_if_the_new_one_ends(site, old, stuck, client, end):
     new, _ = stuck
@@ -196,6 +222,30 @@ def test_a_revocation_ends_the_streams_of_every_replaced_process(lab, site, clie
         with pytest.raises(ConnectionResetError):
             read_all(stream)
         assert process.wait() == 0
+
+
+@pytest.mark.parametrize("by", ["restart", "reload"])
+def test_later_keys_end_the_streams_of_every_replaced_process(lab, site, old, client, by):
+    flags = [f"--port=7={lab.backend(echo).target}", "--drain=10m"]
+    first = lab.enter_context(client.connect(site.address, 7, "first"))
+    assert echoes(first)
+    in_place(middle := site.replace(old, "middle", *flags))
+    second = lab.enter_context(client.connect(site.address, 7, "second"))
+    assert echoes(second)
+    if by == "reload":
+        in_place(site.replace(old, "new"))
+    # Until the replaced processes have closed their other control connections.
+    time.sleep(1.5)
+    assert echoes(first) and echoes(second)
+    run("service", "retire", "default", "--state", old.state)
+    if by == "reload":
+        assert old.ask("reload")["reloaded"]
+    else:
+        in_place(site.replace(old, "new"))
+    for stream, process in (first, old), (second, middle):
+        with pytest.raises(ConnectionResetError):
+            read_all(stream)
+        assert process.wait() == 0 and "has later keys" in process.log.read_text()
 
 
 def test_added_services_are_kept_and_an_ephemeral_ones_program_is_told(lab, site, old, client):

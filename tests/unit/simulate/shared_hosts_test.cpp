@@ -99,6 +99,14 @@ TEST_P(SixteenHosts, AllServeSoonAndThenStopOutbiddingEachOther) {
   fmt::print("Revoked after {:.1f} s.\n", in_seconds(to_revoke));
 }
 
+// Its replacement would otherwise wait for a place that only its own leaving frees.
+TEST_P(SixteenHosts, ASeventeenthInstanceIsSettledThoughOneIsLeftOut) {
+  hosts.push_back(&cast.add(*cast.machines[1][0], 1, Role::kHost));
+  for (Member* host : hosts) start(*host);
+  run_for(40s);
+  EXPECT_LE(until_all(&Service::settled) / 1s, 30);
+}
+
 // As when a host with eight loops is cut off.
 TEST_P(SixteenHosts, AStandbyTakesOverInTimeFromEightThatAreLostTogether) {
   const std::vector<Member*> lost(hosts.begin(), hosts.begin() + 8);
