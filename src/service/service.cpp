@@ -410,7 +410,8 @@ void Service::follow_publishing() {
 void Service::check_reachable() {
   follow_publishing();
   if (!has_descriptor()) return;
-  if (publisher_.status().findable) {
+  if (const Publisher::Status published = publisher_.status(); published.findable) {
+    found_in_ = published.period;
     found_ = points_.listed();
     points_.note_published();
     if (!membership_.listed()) siblings_.review_soon();
@@ -441,7 +442,9 @@ std::optional<std::string> Service::trouble() const {
   if (find_instance(membership_.contents(), instance()) == nullptr) return left_out();
   // While a new revision is on its way, the last one serves if it names a point that still works.
   const Publisher::Status published = publisher_.status();
-  if (published.findable || (published.revision > 0 && points_.working(found_) > 0)) {
+  const bool has_last =
+      published.revision > 0 || (published.under_way && found_in_ == published.period);
+  if (published.findable || (has_last && points_.working(found_) > 0)) {
     return std::nullopt;
   }
   return "its descriptor is not published" +

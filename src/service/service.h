@@ -185,6 +185,7 @@ class Service {
   Time seats_free_at_{};
   // The points of the last descriptor that visitors could find.
   std::vector<ListedPoint> found_;
+  std::optional<Period> found_in_;
   // The last that it had, looking apart.
   Membership::Role role_ = Membership::Role::kLooking;
   bool announced_ = false;
