@@ -7,7 +7,8 @@
 **Cause.** The new process waited for a place that only the old one's leaving would free.
 
 **Fix.** An instance that lacks nothing but that place has caught up.
+The old process is then the one left out, and by reading, a visitor whose path broke took it for dead and reset its streams. A full descriptor no longer counts as such evidence.
 
 **No bug.** `revoke` goes by every host that was ever met, and not by the descriptor's sixteen. Loops serve no private service.
 
-**Test.** `SixteenHosts.ASeventeenthInstanceIsSettledThoughOneIsLeftOut`.
+**Test.** `SixteenHosts.ASeventeenthInstanceIsSettledThoughOneIsLeftOut` and `MembershipTest.ADrainingRunThatAFullDescriptorLeavesOutIsNotTakenForDead`.

@@ -43,7 +43,8 @@ const Instance* find_instance(const DescriptorContents& contents, const Instance
 }
 
 bool has_restarted(const DescriptorContents& contents, const InstanceId& id) {
-  return find_instance(contents, id) == nullptr &&
+  // A full descriptor may only have had no room for it.
+  return find_instance(contents, id) == nullptr && contents.instances.size() < kMostInstances &&
          std::ranges::any_of(contents.instances,
                              [&](const Instance& instance) { return instance.id.host == id.host; });
 }

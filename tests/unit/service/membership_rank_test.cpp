@@ -18,6 +18,16 @@ TEST_F(MembershipTest, ARestartDropsItsOwnLastRunAndNobodyElses) {
   EXPECT_FALSE(has_restarted(descriptor, restarted.self().id));
 }
 
+TEST_F(MembershipTest, ADrainingRunThatAFullDescriptorLeavesOutIsNotTakenForDead) {
+  Membership& old = start(kShared, 100);
+  while (all.size() < kMostInstances) start(kShared);
+  start(kShared, 100);
+  old.set_fitness(Fitness::kLeaving);
+  settle();
+  ASSERT_EQ(find_instance(descriptor, old.self().id), nullptr);
+  EXPECT_FALSE(has_restarted(descriptor, old.self().id));
+}
+
 TEST_F(MembershipTest, AReplacementTakesThePlaceOfItsLastRun) {
   ServiceConfig replacing = kPlain;
   replacing.replaces = true;
