@@ -20,6 +20,9 @@ constexpr std::size_t kMostEchoes = 16;
 // The guard's link is one of many on a path, and seldom shows that they are congested.
 constexpr Duration kQueueOfRationing = 150ms;
 constexpr Duration kRationingRemembered = 2min;
+// TCP sends a burst in slow start, and an echo waits behind it.
+constexpr int kRoundTripsBehindBurst = 3;
+constexpr Duration kLineIsOut = 5s;
 
 }  // namespace
 
@@ -66,9 +69,13 @@ void Trunk::measure() {
   context_.workers.run([] {}, lifetime_.guard([this, now] { send_echo(now, {}); }));
 }
 
-void Trunk::time_queue(std::function<void(Duration)> then) {
-  if (ready()) return send_echo(context_.loop.now(), {}, std::move(then));
-  if (!ended_) await(lifetime_.guard([=, this](bool /*refused*/) { time_queue(then); }));
+bool Trunk::time_queue(std::function<void(Duration)> then) {
+  if (!ready()) {
+    if (!ended_) await(lifetime_.guard([=, this](bool /*refused*/) { time_queue(then); }));
+    return true;
+  }
+  send_echo(context_.loop.now(), {}, std::move(then));
+  return std::min(owed_for(), context_.links.quiet_for(path()[0]).value_or(0s)) < kLineIsOut;
 }
 
 void Trunk::send_echo(Time begun, ByteSpan message, std::function<void(Duration)> then) {
@@ -128,7 +135,10 @@ void Trunk::hear_echo(ByteSpan message) {
   purse_->set_terms(terms_);
   purse_->hold(holds_forks_);
   if (path().size() == 1) context_.on_terms();
-  if (timed) timed(told_at_ - sent - context_.links.quickest(path()[0]).value_or(0s));
+  if (!timed) return;
+  const Duration distance =
+      kRoundTripsBehindBurst * context_.links.quickest(path()[0]).value_or(0s);
+  timed(std::max(told_at_ - sent - distance, Duration{}));
 }
 
 void Trunk::tell(bool refused) {

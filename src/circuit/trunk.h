@@ -36,8 +36,9 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
   void measure();
   void measure_with_forks() { measured_ = true; }
   // Sends an echo behind all that is queued for the guard, once it is ready. If the answer comes,
-  // `then` is told how much later than the link's quickest that was.
-  void time_queue(std::function<void(Duration)> then);
+  // `then` is told how much later that was than distance explains. False if the guard has long
+  // owed an echo and sent nothing at all, which no queue explains.
+  bool time_queue(std::function<void(Duration)> then);
   // How long the oldest echo has been unanswered.
   Duration owed_for() const {
     return echoes_.empty() ? 0s : context_.loop.now() - echoes_.front().sent;

@@ -385,7 +385,10 @@ void Contact::strand(Call& call) {
 }
 
 void Contact::fail_calls(const Failure& failure, Time asked) {
-  const auto owed = [&](const Call* call) { return call->made_ <= asked; };
+  // A request that has left with its Open waits for the next try, since `overloaded` disowns it.
+  const auto owed = [&](const Call* call) {
+    return call->made_ <= asked && (failure.fault != Fault::kOverloaded || call->sent_early_ == 0);
+  };
   // Those that a callback adds have not had their turn.
   for (auto left = std::ranges::count_if(calls_, owed); left > 0; --left) {
     const auto call = std::ranges::find_if(calls_, owed);

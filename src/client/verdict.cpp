@@ -11,6 +11,8 @@ using Outcome = LookupResult::Outcome;
 constexpr Duration kWordKeeps = 4s;
 // With 50 ms links this many take less than kErrorAfter.
 constexpr int kPatiencesBeforeError = 16;
+// A host that wakes takes the hellos which have piled up for a crowd.
+constexpr Duration kBacklogLasts = 5s;
 
 Fault fault_of(Unreadable why) {
   if (why == Unreadable::kKeyMissing) return Fault::kKeyMissing;
@@ -94,7 +96,8 @@ Verdict verdict(const Evidence& evidence, Time now) {
   const auto unanswered = [&](Duration wait, Fault fault, Time evidence_since) {
     if (!evidence.overloaded && !evidence.was_overloaded) return after(wait, fault, evidence_since);
     Verdict refused = after(wait, Fault::kOverloaded, now);
-    refused.due = std::max(refused.due, evidence.started + kErrorAfter);
+    const Duration least = evidence.request_sent ? kLongestVisit : kErrorAfter;
+    refused.due = std::max(refused.due, evidence.started + least);
     return refused;
   };
 
@@ -114,7 +117,10 @@ Verdict verdict(const Evidence& evidence, Time now) {
                  now);
   // A host cannot tell a full network from its own lack of room, and says busy for both.
   if (evidence.busy() && evidence.overloaded) return unanswered(0s, Fault::kOverloaded, now);
-  if (evidence.busy()) return after(kBusyAfter, Fault::kBusy, now);
+  if (evidence.busy()) {
+    const Duration woke = evidence.host_woke.value_or(evidence.started) - evidence.started;
+    return after(std::max(kBusyAfter, woke + kBacklogLasts), Fault::kBusy, now);
+  }
   // A live host may be refused its circuits too, so then no lease's end counts. A visit that a
   // point holds has cost nearly all that it will, and goes on.
   if (evidence.overloaded)
@@ -133,6 +139,7 @@ Verdict verdict(const Evidence& evidence, Time now) {
   if (evidence.deserted()) {
     // A host that has just spoken is likelier to be behind a slow line than dead.
     Duration wait = std::max(evidence.host_heard, evidence.started) - evidence.started + limit;
+    if (evidence.may_have_paused()) wait = std::max(wait, kWaitForSilentHost);
     if (evidence.any_said(Setback::kSlow)) wait = std::max(wait, kWaitForSlowHost);
     // The answer will soon be `offline`, which says more.
     if (evidence.all_at_least(Setback::kLapsing)) wait = std::max(wait, kWaitForShortLease);

@@ -52,6 +52,8 @@ struct Evidence {
   std::optional<Time> queued;
   // This release cannot use the network.
   bool too_old = false;
+  // See RosterView::has_fixes. Points and hosts see how long a visit lasts.
+  bool has_fixes = true;
   // An instance has refused the key or the session, or has restarted. Another may yet serve.
   std::optional<Fault> refusal;
   // The visit is for one instance, and a descriptor has listed another.
@@ -78,6 +80,10 @@ struct Evidence {
 
   // When the host last gave a sign of life through a point.
   Time host_heard{};
+  // When a host that had been silent, and not slow, first spoke again.
+  std::optional<Time> host_woke;
+  // Early data has left, so a backend may have it.
+  bool request_sent = false;
   // A point has an introduction, and its outcome is yet to come.
   bool held = false;
   bool rendezvous_failed = false;
@@ -94,6 +100,7 @@ struct Evidence {
   bool deserted() const;
   // Whether a point has shown that it has a circuit from the host, even a silent one.
   bool registered() const;
+  bool may_have_paused() const { return has_fixes && any_said(Setback::kSilent); }
   // Whether the host counts as having left every point.
   bool has_left_all(Time now) const;
 };
@@ -117,6 +124,8 @@ inline constexpr Duration kBusyAfter = 7500ms;
 inline constexpr Duration kLongestWaitForTurn = 7500ms;
 // A host that stops is often started again, or has a standby. A quorum is asked after this.
 inline constexpr Duration kWaitForSuccessor = 7s;
+// One whose circuits still stand may only have paused. Its error is told within 15 s.
+inline constexpr Duration kWaitForSilentHost = 14900ms;
 inline constexpr Duration kWaitForSlowHost = 20s;
 inline constexpr Duration kWaitForShortLease = wire::kLongestShortLease + 2s;
 

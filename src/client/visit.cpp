@@ -384,6 +384,8 @@ void Visit::lose(Try& entry, Setback setback) {
   if (setback >= Setback::kSilent) {
     if (!evidence().busy()) busy_.reset();
     entry.attempt->on_notice = [this, point](Attempt::Notice notice) {
+      if (notice == Attempt::Notice::kBack && evidence().may_have_paused())
+        evidence_.host_woke = evidence_.host_woke.value_or(scheduler_.now());
       points_.notice(point, notice, scheduler_.now());
       if (notice == Attempt::Notice::kBack) evidence_.host_heard = scheduler_.now();
       if (notice == Attempt::Notice::kLapsed) look_again();
@@ -463,7 +465,9 @@ const Evidence& Visit::evidence() {
   evidence_.overloaded = port_->overloaded();
   evidence_.was_overloaded |= evidence_.overloaded && !evidence_.queued;
   evidence_.patience = std::max(evidence_.patience, port_->patience(kToPoint));
+  evidence_.has_fixes = port_->has_fixes();
   evidence_.held = ride_timer_.running() || std::ranges::any_of(tries_, &Try::reached_point);
+  evidence_.request_sent = evidence_.has_fixes && port_->has_sent_request();
   evidence_.spent = progress_.attempts >= kMostAttempts && tries_.empty();
   return evidence_;
 }

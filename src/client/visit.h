@@ -23,6 +23,8 @@ class VisitPort {
   // What is wrong at this end, such as the clock, in whole sentences. Usually nothing.
   virtual std::string trouble() = 0;
   virtual bool too_old() { return false; }
+  // Whether the application's request has left, as early data.
+  virtual bool has_sent_request() { return false; }
   virtual Duration patience(double round_trips) = 0;
   virtual bool may_hedge() = 0;
   // Whether relays are refusing this client's circuits for lack of time.

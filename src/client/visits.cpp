@@ -32,8 +32,7 @@ RosterRings rings_behind(Origin& origin, Colour colour, Lookup::Purpose purpose)
 LinePace pace_behind(Origin& origin, Colour colour) {
   return {origin.loop(), [&origin, colour](std::function<void(Duration)> then) {
             const auto trunk = origin.guard_trunk(colour);
-            if (trunk) trunk->time_queue(std::move(then));
-            return trunk != nullptr;
+            return trunk && trunk->time_queue(std::move(then));
           }};
 }
 
@@ -75,6 +74,7 @@ class Visits::Port final : public VisitPort {
   }
   std::string trouble() override { return visits_.trouble(); }
   bool too_old() override { return visits_.origin().too_old().has_value(); }
+  bool has_sent_request() override { return request_.early && !request_.early->sent().empty(); }
   Duration patience(double round_trips) override {
     return visits_.origin_.patience(colour(), round_trips);
   }

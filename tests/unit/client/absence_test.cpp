@@ -1,21 +1,63 @@
-// A host that is away for a moment.
 #include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include "mock_network.h"
 
 namespace lh {
 namespace {
 
-using Fate = MockNetwork::Fate;
+struct PausedHost : testing::Test, MockNetwork {
+  PausedHost() { becomes(0s, Fate::kHeld); }
+  void becomes(Duration when, Fate next) {
+    after(when, [=, this] { fate = [next](int, int) { return next; }; });
+  }
+};
+
+TEST_F(PausedHost, IsMetWhenItWakes) {
+  becomes(14s, Fate::kMeets);
+  run();
+  EXPECT_TRUE(met());
+}
+
+TEST_F(PausedHost, HasTimeToClearItsBacklog) {
+  becomes(11s, Fate::kBusy);
+  becomes(13s, Fate::kMeets);
+  run();
+  EXPECT_TRUE(met());
+}
+
+TEST_F(PausedHost, IsBusyIfThatLasts) {
+  becomes(11s, Fate::kBusy);
+  run();
+  EXPECT_EQ(fault(), Fault::kBusy);
+  EXPECT_LT(took, 17s);
+}
+
+TEST_F(PausedHost, IsGivenUpAsByTheLastReleaseUntilTheVotedStart) {
+  has_fixes = false;
+  run();
+  EXPECT_EQ(fault(), Fault::kTimeout);
+  EXPECT_EQ(took, kErrorAfter);
+}
 
 // A known issue: the promise is expected to fail.
-TEST(Visit, AHostThatPausesFor11SecondsCanFailIt) {
-  MockNetwork network;
-  network.fate = [](int, int) { return Fate::kUnheard; };
-  network.after(11s, [&] { network.fate = [](int, int) { return Fate::kMeets; }; });
-  network.run();
-  const bool served = network.met();
+TEST_F(PausedHost, CanFailAVisitIfItsCircuitsBreak) {
+  short_leases = false;
+  becomes(1ms, Fate::kAway);
+  becomes(11s, Fate::kMeets);
+  run();
+  const bool served = met();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(served), "served");
+}
+
+TEST(Visit, OneWhoseRequestHasLeftIsNotGivenUpForRefusals) {
+  using Fate = MockNetwork::Fate;
+  MockNetwork network;
+  network.overloaded = network.request_sent = true;
+  network.fate = [](int, int) { return Fate::kBreaks; };
+  network.after(10s, [&] { network.fate = [](int, int) { return Fate::kMeets; }; });
+  network.run();
+  EXPECT_TRUE(network.met());
 }
 
 }  // namespace

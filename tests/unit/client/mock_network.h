@@ -85,6 +85,8 @@ class MockNetwork {
   // When something is.
   LookupResult::Outcome presence = LookupResult::Outcome::kFound;
   bool ready = true;
+  bool has_fixes = true;
+  bool request_sent = false;
   bool overloaded = false;
   bool strained = false;
   bool has_capacity = true;
@@ -192,6 +194,8 @@ class MockNetwork {
     Duration patience(double round_trips) override {
       return scaled(kLink, network_.slack * round_trips);
     }
+    bool has_fixes() override { return network_.has_fixes; }
+    bool has_sent_request() override { return network_.request_sent; }
     bool overloaded() override { return network_.overloaded; }
     bool strained() override { return network_.strained; }
     bool has_left(const NodeId& /*relay*/) override { return network_.relays_have_left; }

@@ -246,11 +246,11 @@ TEST_F(VisitTest, ADeadServiceIsOfflineWhenItsLeasesEndAndNoPointIsAskedTwice) {
   EXPECT_EQ(quorums, 2);
 }
 
-TEST_F(VisitTest, AFrozenHostIsAskedOnceAtEachPointAndItsVisitorIsToldWithinEightSeconds) {
+TEST_F(VisitTest, AFrozenHostIsAskedOnceAtEachPointAndItsVisitorIsToldWithin15Seconds) {
   always(Fate::kHeld);
   run();
   EXPECT_EQ(fault(), Fault::kTimeout);
-  EXPECT_LE(took, 8s);
+  EXPECT_LE(took, 15s);
   EXPECT_EQ(std::tuple(points_tried.size(), quorums), std::tuple(3, 0));
 }
 
@@ -399,7 +399,7 @@ TEST_F(VisitTest, AHostThatOnePointStillHoldsIsNeitherOfflineNorBusy) {
   });
   run();
   EXPECT_EQ(fault(), Fault::kTimeout);
-  EXPECT_NEAR(in_seconds(took - kErrorAfter), 2, 0.3);
+  EXPECT_EQ(took, kWaitForSilentHost);
 }
 
 TEST(Visit, AnUnheardHostIsWaitedForAndOnASlowLineForLonger) {
@@ -430,12 +430,12 @@ TEST_F(VisitTest, AHostWhoseLeasesStillRunIsNotOffline) {
   EXPECT_EQ(failure->detail, Visit::kDesertedDetail);
 }
 
-TEST_F(VisitTest, AReturnToAnUnheardHostEndsWithin8Seconds) {
+TEST_F(VisitTest, AReturnToAnUnheardHostEndsWithin15Seconds) {
   cached = descriptor(1);
   always(Fate::kUnheard);
   run();
   EXPECT_EQ(fault(), Fault::kTimeout);
-  EXPECT_LT(took, 8s);
+  EXPECT_LT(took, 15s);
 }
 
 TEST_F(VisitTest, NoDescriptorIsToldAfterOneLookup) {
