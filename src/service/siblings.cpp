@@ -310,7 +310,10 @@ void Siblings::end_check(InstanceId id, const SiblingCheck::Outcome& outcome) {
     if (before == Liveness::kAlive) pace_.note_change();
     if (was_leader) check_next_leaders(id);
   }
-  if (!membership_.siblings().contains(id)) contacts_.erase(id);
+  if (!membership_.siblings().contains(id)) {
+    contacts_.erase(id);
+    dropped_lease_end_ = std::max(dropped_lease_end_, began + kLease);
+  }
   review_soon();
 }
 
@@ -447,7 +450,8 @@ void Siblings::answer_waiters() {
     const Time began = waiters_.front().began;
     const bool is_due = began + kLongestConfirmation <= now();
     const bool has_looked = learned_ >= began || (is_due && hinted_ && lookup_began_ >= began);
-    if (!is_due && !(has_looked && membership_.unconfirmed().empty())) return;
+    const bool is_held = membership_.unconfirmed().empty() && now() >= dropped_lease_end_;
+    if (!is_due && !(has_looked && is_held)) return;
     const auto done = std::move(waiters_.front().done);
     waiters_.erase(waiters_.begin());
     done(has_looked);

@@ -112,6 +112,8 @@ class Siblings {
   Time learned_ = Time::min();
   Time looked_ = Time::min();
   Time lease_asked_ = Time::min();
+  // An instance that was dropped as silent may only have paused, with a lease until then.
+  Time dropped_lease_end_ = Time::min();
   bool lease_wants_lookup_ = false;
   // Set while it waits in the pace's line.
   std::shared_ptr<WatchPace::Watcher> watcher_;

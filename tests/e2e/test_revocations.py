@@ -258,3 +258,26 @@ def test_a_host_does_not_wait_for_loops_that_it_once_had(site, client):
     start_again(host)
     change(host, "allow", "alice", key_of(site, client.state))
     eventually(lambda: change(host, "revoke", "alice", status=None).returncode == 0)
+
+
+def test_revoke_outlasts_the_lease_of_a_replaced_process_that_has_paused(lab, site, client):
+    old = site.start("a", "--private", "--drain", "120s")
+    assert old.address
+    change(old, "allow", "alice", key_of(site, client.state))
+    stream = lab.enter_context(client.connect(site.address, 80))
+    new = site.replace(old, "b", "--private")
+    in_place(new)
+    for byte in b"GET ":
+        stream.sendall(bytes([byte]))
+        time.sleep(0.2)
+    old.pause()
+    eventually(lambda: change(new, "revoke", "alice", status=None).returncode == 0)
+    with pytest.raises(ConnectionError):
+        try:
+            stream.sendall(b"/late HTTP/1.1\r\nHost: x\r\n\r\n")
+            time.sleep(0.2)
+        finally:
+            old.resume()
+        stream.settimeout(90)
+        stream.recv(1)
+    assert not site.origins["a"].paths.total()
