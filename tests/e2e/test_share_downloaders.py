@@ -1,13 +1,14 @@
 """`share` with the programs that people download with."""
 
 import email
+import mmap
 import os
 import shutil
 import subprocess
 import wave
 
 import pytest
-from harness import eventually, read_exactly, run
+from harness import eventually, known_issue, promised, read_exactly, run
 from harness.chromium import Chromium
 from harness.drops import link_to, start, status_of
 from harness.scenarios import needs_namespaces
@@ -110,6 +111,24 @@ def test_a_second_mirror_gets_a_changed_file(address, folder, home, fetch, comma
         (folder / "report.pdf").write_bytes(os.urandom(1000))
         assert fetch(command, f"http://{address}/") == 0
         assert contents(home) == contents(folder)
+
+
+@known_issue
+def test_a_second_mirror_gets_a_file_that_changed_through_a_mapping(address, folder, home, fetch):
+    with open(folder / "report.pdf", "r+b") as file, mmap.mmap(file.fileno(), 0) as mapped:
+        for version in b"old", b"new":
+            mapped[:3] = version
+            assert fetch("rclone copy --http-url {} :http: .", f"http://{address}/") == 0
+    with promised():
+        assert contents(home) == contents(folder)
+
+
+@known_issue
+def test_a_continued_download_replaces_a_whole_old_copy(address, folder, home, fetch):
+    (home / "report.pdf").write_bytes(bytes(len(REPORT)))
+    status = fetch("aria2c -c {}", f"http://{address}/report.pdf")
+    with promised():
+        assert status != 0 or contents(home) == contents(folder)
 
 
 def test_a_long_name_keeps_its_version_if_wget_cuts_it(lab, network, client, folder, home, fetch):
