@@ -8,6 +8,6 @@
 
 **Fix.** Publishing counts as under way until the bidding has lasted 20 s.
 
-**Later.** The test failed on 11 seeds of 60, for two more causes. The pause in which a host waits for a twin's bid was a trouble too. So was a new revision that followed one which could be found, and had yet to be acknowledged.
+**Later.** On 2 seeds of 60 a host was unreachable while it revised a descriptor that could be found, and had yet to be acknowledged. That one now serves meanwhile.
 
 **Test.** `SixteenHosts.NoneThatIsWellHasAMomentsTroubleAsOthersJoinAndPublish`.

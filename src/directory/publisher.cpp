@@ -282,8 +282,7 @@ Publisher::Status Publisher::status() const {
   }
   if (volume.publication->acknowledgement()) status.acknowledged_by = volume.publication->holders();
   status.trouble = volume.publication->trouble();
-  // It waits beside a publication only for the host of a twin to bid.
-  status.under_way = volume.publication->under_way() || volume.wait.running();
+  status.under_way = volume.publication->under_way();
   // A visitor's time may be a little behind, so the period before must have had its chance.
   const auto before = volumes_.find(previous(*status.period));
   status.findable = volume.publication->settled() && volume.publication->findable() &&
