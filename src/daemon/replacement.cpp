@@ -69,6 +69,8 @@ Json standing_of(Host& host) {
   Json services = std::move(host.health()["services"]);
   for (Json& service : services) {
     Service& running = host.require(service["name"]);
+    // A lack of clients does not count, since the new lists apply only once it has succeeded.
+    if (!running.sessions().ailment()) service.erase("unwell");
     service["settled"] = running.settled();
     service["keys"] =
         to_hex(hash("key generation", {running.identity().terms().generation.salt}).bytes);

@@ -198,6 +198,20 @@ def test_a_second_replacement_waits_its_turn(site, old, stuck, client):
     assert visit(client, site.address).by == "newest"
 
 
+def test_a_new_client_that_a_sharing_host_gets_first_fails_no_replacement(lab, site, client):
+    flags, valve = ("--shared", "--private"), Valve(lab)
+    old, other = site.start("a", *flags), site.start("b", *flags)
+    assert old.address == other.address
+    key = run("client", "key", site.address, "--state", client.state).stdout.strip()
+    valve.hold()
+    new = site.replace(old, "a", *flags, *valve.flags)
+    has_borrowed(new, old)
+    run("service", "allow", "default", "alice", key, "--state", other.state)
+    valve.release()
+    eventually(lambda: not (old.running() and new.running()))
+    assert new.running() and old.wait() == 0
+
+
 def test_only_a_host_can_be_replaced(site, client):
     refused = site.replace(client, "new")
     assert refused.wait() == 1 and "does not take 'replace'" in refused.log.read_text()
