@@ -163,3 +163,25 @@ also had 71f2cd3, with a least limit of 2 joins in place of 8, and it warmed up 
 | The same in `starve`, mostly as `overloaded` | 379 of 887 | 281 of 913 |
 
 Outside `starve`, each scene's median was 0.9 to 1.2 s to the first byte, and its p99 at most 12.8 s.
+
+## A second checker, for 0.4.1
+
+A model tester who wrote none of the code recorded requests to 446d4d96, on real processes and four cores. Its 14 runs took about 100 minutes, and crossed 63 rollovers.
+The 458 faults were 80 power losses, 75 kills, 71 emptied folders, 60 pauses, 54 cuts, 54 SIGTERMs, 15 old copies, 11 floods and 38 others. Each of its 46 rules caught a planted violation.
+
+| Rule | Cases | Broken |
+|---|---|---|
+| An owed fetch succeeds | 8,773 | 0 |
+| No fetch is older than one acknowledged | 12,984 | 0 |
+| A stream's bytes and ending are right | 16,385 | 0 |
+| A request arrives at most once | 16,442 | 0 |
+| Each introduction of a flood has one outcome | 14,667 | 0 |
+| No relay's log or state has an address | 2,348 | 0 |
+| A visit is answered in 10 s, from 45 s after a fault | 4,239 | 0 |
+| `reachable` is true | 9,565 | **10** |
+
+Those ten were one episode, which was not repeated or traced. With all authorities dead, a relay lost power for 2.5 s, and visits to one service then timed out for 46 s. The tester's way of faking a power loss may be the cause.
+
+It is a weak test of errors. No visit was `overloaded`, and four rules had under ten cases. After seeing hits, the tester also excused 2 `GET`s that were told `busy` but arrived, 9 streams that were slow or whose progress
+was not recorded, 4 streams of a frozen host, 3 fetches with over two seats out, a starting standby's publish, and the visits of a node that was emptied while the authorities were dead.
+It did not judge publishes during faults, of which 63 of 903 failed or took over 10 s.
