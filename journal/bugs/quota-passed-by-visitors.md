@@ -36,7 +36,7 @@ The bug was a seat's, and no pinnable relay is a seat. It only forwards, and giv
 **The rate** is 41% of the quota in 32 days: 98.4% with as much received and a fifth for headers. Two fifths in 31 days stopped an honest relay, since the window has today too. 0.3.0 allowed a tenth for them, and sent 14% more. The fifth is the worst case, one cell in each packet, and is not measured.
 
 **Clocks.** The first count took each day from the wall clock. A jump ahead wiped the month, and what was counted under the false date then stayed until that date came. The clock is now read at the start alone,
-and never taken for earlier than the file's last day. A start under a clock that is a month ahead still wipes the count: it looks like a month off.
+and never taken for earlier than the file's last day. A start under a clock that is ahead is [corrected by network time](fast-clock-wipes-quota.md).
 
 **Still open.** Junk and greetings can take a guard past its quota. It warns, and stays healthy, lest a supervisor stop it. A provider that cuts the line is beyond us.
 A stranger can take a visible relay off the network, which moves seats and points but no pin. Under 67 GB the least rate, 10 kB/s, is more than that. Packets to a closed port are not counted.

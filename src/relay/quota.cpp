@@ -11,7 +11,12 @@ namespace lh {
 namespace {
 
 constexpr std::chrono::days kMonth{31};
-constexpr std::string_view kHeading = "traffic 1\n";
+constexpr std::string_view kHeading = "traffic 2\n";
+constexpr std::string_view kLastLine = "end\n";
+// That format has no last line.
+constexpr std::string_view kFirstHeading = "traffic 1\n";
+// More than count, in case the date turns out to be ahead.
+constexpr std::size_t kDaysKept = 64;
 // A greeting, and the packets that open and close its connection.
 constexpr std::uint64_t kBytesForConnection = 2000;
 // The file is written each time that this part of the quota has gone, so a crash forgets no more.
@@ -24,6 +29,21 @@ std::uint64_t on_the_wire(const Links::Traffic& traffic) {
   return (traffic.sent + traffic.received) * 6 / 5 + traffic.connections * kBytesForConnection;
 }
 
+std::map<std::int64_t, std::uint64_t> read_days(const Path& file) {
+  std::map<std::int64_t, std::uint64_t> days;
+  const auto content = read_file(file);
+  if (!content) return days;
+  std::string_view text = text_of(*content);
+  const bool has_last_line = text.starts_with(kHeading) && text.ends_with(kLastLine);
+  if (has_last_line) text.remove_suffix(kLastLine.size());
+  bool is_whole = (has_last_line || text.starts_with(kFirstHeading)) && text.ends_with('\n');
+  std::istringstream lines{std::string(text)};
+  lines.ignore(kHeading.size());
+  for (std::uint16_t day = 0; lines >> day;) is_whole &= !(lines >> days[day]).fail();
+  if (is_whole && lines.eof()) return days;
+  throw Error(fmt::format("{} is damaged; delete it to count the quota afresh", file.string()));
+}
+
 }  // namespace
 
 std::uint64_t rate_within(std::uint64_t quota) { return quota / ((kMonth + 24h) / 1s) * 41 / 100; }
@@ -34,18 +54,11 @@ Quota::Quota(Scheduler& scheduler, const Links::Traffic& traffic, std::uint64_t 
       traffic_(traffic),
       most_(most),
       file_(scheduler, file),
+      days_(read_days(file)),
       counted_(on_the_wire(traffic)) {
-  if (const auto content = read_file(file)) {
-    std::istringstream lines{std::string(text_of(*content))};
-    lines.ignore(kHeading.size());
-    for (std::uint16_t day = 0; lines >> day;) lines >> days_[day];
-    if (!text_of(*content).starts_with(kHeading) || !lines.eof()) {
-      throw Error(fmt::format("{} is damaged; delete it to count the quota afresh", file.string()));
-    }
-  }
   // The clock may be years behind, or have been ahead at the last start.
-  if (!days_.empty())
-    start_date_ = std::max<Duration>(start_date_, std::chrono::days(days_.rbegin()->first));
+  if (!days_.empty()) least_start_date_ = std::chrono::days(days_.rbegin()->first);
+  start_date_ = std::max(start_date_, least_start_date_);
   review();
 }
 
@@ -62,15 +75,33 @@ void Quota::set_most(std::uint64_t most) {
 
 std::uint64_t Quota::used() const {
   std::uint64_t sum = 0;
-  for (const auto& [day, bytes] : days_) sum += bytes;
+  for (const auto& [day, bytes] : days_) {
+    if (day >= today() - kMonth.count()) sum += bytes;
+  }
   return sum;
 }
 
+void Quota::correct_date(WallTime confirmed) {
+  const Duration start = std::max<Duration>(
+      confirmed.time_since_epoch() - (scheduler_.now() - started_), least_start_date_);
+  if (start_date_ < start + 24h) return;
+  start_date_ = start;
+  const std::int64_t day = today();
+  std::uint64_t& bytes = days_[day];
+  for (auto later = days_.upper_bound(day); later != days_.end(); later = days_.erase(later)) {
+    bytes += later->second;
+  }
+  save();
+}
+
+std::int64_t Quota::today() const {
+  return (start_date_ + (scheduler_.now() - started_)) / std::chrono::days(1);
+}
+
 void Quota::count() {
-  const std::int64_t today = (start_date_ + (scheduler_.now() - started_)) / std::chrono::days(1);
   const std::uint64_t all = on_the_wire(traffic_);
-  days_[today] += all - std::exchange(counted_, all);
-  days_.erase(days_.begin(), days_.lower_bound(today - kMonth.count()));
+  days_[today()] += all - std::exchange(counted_, all);
+  while (days_.size() > kDaysKept) days_.erase(days_.begin());
 }
 
 void Quota::review() {
@@ -88,6 +119,7 @@ void Quota::save() {
   saved_ = counted_;
   std::string text(kHeading);
   for (const auto& [day, bytes] : days_) text += fmt::format("{} {}\n", day, bytes);
+  text += kLastLine;
   file_.save(copy_of(bytes_of(text)));
 }
 

@@ -97,7 +97,10 @@ void Relay::set_quota(std::uint64_t quota) {
     quota_->set_most(quota);
   } else if (quota > 0) {
     quota_.emplace(loop_, links_.traffic(), quota, state_ / "traffic");
-    quota_->on_count = [this] { open_within_quota(); };
+    quota_->on_count = [this] {
+      if (roster_.time_confirmed()) quota_->correct_date(roster_.now());
+      open_within_quota();
+    };
   }
   open_within_quota();
 }

@@ -102,6 +102,49 @@ TEST_F(QuotaTest, WhatWasCountedUnderALaterDateLastsAMonthAndNoLonger) {
   EXPECT_FALSE(quota_->spent());
 }
 
+TEST_F(QuotaTest, AStartWithTheClockAheadWipesNothingOnceTheNetworkTellsTheDate) {
+  restart();
+  traffic_.received = kMost / 2;
+  scheduler_.advance(1s);
+  const WallTime date = scheduler_.wall();
+  scheduler_.wall_at_start += 365 * 24h;
+  restart();
+  traffic_.received = kMost / 2;
+  scheduler_.advance(1s);
+  quota_->correct_date(date);
+  scheduler_.advance(1s);
+  EXPECT_TRUE(quota_->spent());
+  scheduler_.wall_at_start -= 365 * 24h;
+  restart();
+  EXPECT_EQ(quota_->used(), kMost * 6 / 5);
+}
+
+TEST_F(QuotaTest, AMonthThatTheNetworkConfirmsHasPassed) {
+  restart();
+  traffic_.received = kMost;
+  scheduler_.advance(1s);
+  scheduler_.wall_at_start += 33 * 24h;
+  restart();
+  quota_->correct_date(scheduler_.wall());
+  EXPECT_EQ(quota_->used(), 0);
+}
+
+TEST_F(QuotaTest, TheFirstFormatIsReadAndACountThatIsCutAnywhereIsRefused) {
+  const Path file = folder_ / "traffic";
+  replace_file(file, bytes_of("traffic 1\n40000 1000\n40001 2000\n"));
+  restart();
+  traffic_.received = 500;
+  restart();
+  EXPECT_EQ(quota_->used(), 3600);
+  const Bytes whole = read_file(file).value();
+  for (std::size_t size = 0; size < whole.size(); ++size) {
+    replace_file(file, ByteSpan(whole).first(size));
+    EXPECT_THROW(restart(), Error) << size;
+  }
+  replace_file(file, bytes_of("traffic 1\n40000 10"));
+  EXPECT_THROW(restart(), Error);
+}
+
 TEST_F(QuotaTest, ADamagedCountIsRefused) {
   replace_file(folder_ / "traffic", bytes_of("traffic 1\n20000 lots\n"));
   EXPECT_THROW(restart(), Error);
