@@ -6,8 +6,9 @@
 
 **Cause.** Nothing recorded the last line.
 
-**Fix.** `keys/line` records it, and the start that changes it warns.
+**Fix.** `keys/line` records it, and a bridge refuses to start if its key or its transport's arguments differ. Deleting that file accepts a new line.
+Another address or transport is the operator's own doing, and gets a warning. At first every change got only that.
 
 **Cost.** One more file. A folder from 0.4.0 has no record until its first start.
 
-**Test.** `test_bridge_keys.py::test_a_bridge_restored_without_a_key_says_that_its_line_has_changed`
+**Test.** `test_bridge_keys.py::test_a_bridge_restored_without_a_key_does_not_start_with_another_line`

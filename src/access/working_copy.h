@@ -8,8 +8,9 @@
 namespace lh {
 
 // A copy of a folder, for a program that cannot be trusted to write its only one safely. What the
-// program stores there is saved back, each file all or nothing. No original is ever removed or
-// emptied, since it may be a key. Any thread may use it, and everything throws Error.
+// program stores there is saved back, each file all or nothing. An original may be a key, so none
+// is emptied, and one whose copy the program removes goes to ORIGINALS-removed. Any thread may use
+// it, and everything throws Error.
 class WorkingCopy {
  public:
   WorkingCopy(Path originals, Path copy)
@@ -28,11 +29,14 @@ class WorkingCopy {
 
   static Stamps stamps_in(const Path& folder);
   void save_changed(const Stamps& files);
+  void set_aside_all_but(const Stamps& present);
 
   const Path originals_;
   const Path copy_;
   std::mutex mutex_;
   Stamps saved_;
+  // The originals as they were when last copied, either way.
+  Stamps copied_;
   std::optional<Stamps> seen_;
 };
 

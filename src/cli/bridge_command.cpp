@@ -9,6 +9,7 @@
 #include "cli/commands.h"
 #include "config/bandwidth.h"
 #include "crypto/key_file.h"
+#include "crypto/text.h"
 #include "daemon/daemon.h"
 #include "daemon/network_status.h"
 #include "relay/bridge_relay.h"
@@ -49,7 +50,24 @@ void move_transport_files(const Path& from, const Path& to) {
   remove_all(from);
 }
 
-// A key that is lost or damaged gives another line, and users have only the last one.
+// A key that is lost or damaged gives another line, and users have only the last one. The words
+// before the bridge's key are the operator's settings, and those after it are the transport's.
+void require_same_keys(const Path& file, const std::string& line) {
+  constexpr std::size_t kKeyWord = 3;
+  const std::vector<std::string> last = words_of(text_of(read_file(file).value_or(Bytes())));
+  const std::vector<std::string> now = words_of(line);
+  if (last.size() <= kKeyWord) return;
+  const bool is_same = lower_case(last[0]) != lower_case(now[0])
+                           ? last[kKeyWord] == now[kKeyWord]
+                           : std::is_permutation(last.begin() + kKeyWord, last.end(),
+                                                 now.begin() + kKeyWord, now.end());
+  if (is_same) return;
+  throw Error(
+      fmt::format("the bridge's keys or its transport's arguments differ from those in the line "
+                  "that its users have; restore all of {}, or delete {} to start with a new line",
+                  file.parent_path().string(), file.string()));
+}
+
 void note_line(const Path& file, const std::string& line) {
   const std::string note = line + "\n";
   try {
@@ -58,8 +76,7 @@ void note_line(const Path& file, const std::string& line) {
     if (last) {
       log::warning(
           "the bridge's line has changed since its last start: give its users the new one, or "
-          "restore its settings and all of {}",
-          file.parent_path().string());
+          "restore its settings");
     }
     replace_file(file, bytes_of(note));
   } catch (const Error& error) {
@@ -104,6 +121,7 @@ int run_bridge(const Arguments& arguments) {
   const std::string line(
       trimmed(fmt::format("{} {} {} {} {}", offered->name, advertised.to_string(),
                           name_of(options.colour), to_text(bridge.id()), offered->arguments)));
+  require_same_keys(options.state / "keys" / "line", line);
   note_line(options.state / "keys" / "line", line);
   daemon.print(line);
   TransportProbe probe(daemon.loop(), transport, method);

@@ -41,9 +41,17 @@ def test_a_bridge_restored_from_its_keys_has_the_same_line(bridge):
 
 
 @pytest.mark.parametrize("lost", ["node.key", "transport/obfs4_state.json"])
-def test_a_bridge_restored_without_a_key_says_that_its_line_has_changed(bridge, lost):
+def test_a_bridge_restored_without_a_key_does_not_start_with_another_line(lab, bridge, lost):
     keep_only_keys(bridge.state)
-    (bridge.state / "keys" / lost).unlink()
+    backup = shutil.move(bridge.state / "keys" / lost, lab.folder("backup"))
+    for _ in range(2):
+        assert "restore all of" in run(*bridge.command[1:], status=1, timeout=60).stderr
+    shutil.move(backup, bridge.state / "keys" / lost)
+    assert line_after_restart(bridge) == bridge.line
+
+
+def test_a_bridge_that_is_given_another_port_says_that_its_line_has_changed(lab, bridge):
+    bridge.command[bridge.command.index("--colour=amber") + 1] = f"--advertise=127.0.0.1:{lab.port()}"
     assert line_after_restart(bridge) != bridge.line
     assert "line has changed" in bridge.log.read_text()
 
@@ -56,15 +64,18 @@ def test_the_transport_folder_of_an_earlier_release_moves_into_the_keys(bridge):
     assert line_after_restart(bridge) == bridge.line
     assert "old line" not in bridge.log.read_text()
     shutil.rmtree(bridge.state / "keys/transport")
+    (bridge.state / "keys/line").unlink()
     assert line_after_restart(bridge) != bridge.line
     assert "old line may no longer work" in bridge.log.read_text()
 
 
 def test_a_transport_folder_that_is_restored_late_is_used_and_no_key_is_lost(lab, bridge):
     backup = shutil.move(bridge.state / "keys/transport", lab.folder("backup"))
+    (bridge.state / "keys/line").unlink()
     assert line_after_restart(bridge) != bridge.line
     interim = (bridge.state / "keys/transport/obfs4_state.json").read_bytes()
     shutil.move(backup, bridge.state)
+    (bridge.state / "keys/line").unlink()
     assert line_after_restart(bridge) == bridge.line
     assert interim in [file.read_bytes() for file in bridge.state.glob("keys/transport/*")]
 

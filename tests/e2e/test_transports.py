@@ -1,6 +1,7 @@
 """Pluggable transports that use other parts of the specification than obfs4proxy does."""
 
 import os
+import shutil
 import signal
 import sys
 
@@ -130,12 +131,34 @@ def test_what_a_transport_stores_while_it_runs_outlasts_its_crash(lab, network):
     assert [(in_use / name).read_text() for name in ("key", "ticket")] == [first, "late"]
 
 
-@known_issue
 def test_a_file_that_a_transport_removes_stays_removed(lab, network):
     first = "[ -e key ] || echo once | tee key > ticket; ls > found"
     bridge = scripted_bridge(lab, network, first, "cat; rm -f ticket")
     bridge.stop()
     bridge.start()
     eventually(bridge.lines, "the bridge's line")
+    assert "ticket" not in (bridge.state / "keys/transport/found").read_text()
+    assert (bridge.state / "keys/transport-removed/ticket").read_text() == "once\n"
+
+
+def test_a_removal_is_saved_while_the_transport_runs_unless_the_copy_was_emptied(lab, network):
+    bridge = scripted_bridge(lab, network, "mkdir old; echo once | tee key > old/ticket", "cat")
+    kept, in_use = bridge.state / "keys/transport", bridge.state / "keys/in-use/transport"
+    shutil.rmtree(in_use / "old")
+    eventually(lambda: not (kept / "old/ticket").exists(), "the removal")
+    for file in sorted(in_use.iterdir(), reverse=True):
+        file.unlink()
+    bridge.stop()
+    assert [file.name for file in kept.rglob("*") if file.is_file()] == ["key"]
+
+
+@known_issue
+def test_what_a_transport_has_just_stored_outlasts_the_bridges_crash(lab, network):
+    bridge = scripted_bridge(lab, network, "ls > found", "cat")
+    bridge.pause()
+    (bridge.state / "keys/in-use/transport/ticket").write_text("late")
+    bridge.kill()
+    bridge.start()
+    eventually(bridge.lines, "the bridge's line")
     with promised():
-        assert "ticket" not in (bridge.state / "keys/transport/found").read_text()
+        assert "ticket" in (bridge.state / "keys/transport/found").read_text()
