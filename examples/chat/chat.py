@@ -9,7 +9,11 @@ import lanternhouse
 async def speak(writer: asyncio.StreamWriter) -> None:
     typed = asyncio.StreamReader()
     protocol = asyncio.StreamReaderProtocol(typed)
-    await asyncio.get_running_loop().connect_read_pipe(lambda: protocol, sys.stdin)
+    if sys.stdin.seekable():  # A file, for which asyncio cannot wait.
+        typed.feed_data(sys.stdin.buffer.read())
+        typed.feed_eof()
+    else:
+        await asyncio.get_running_loop().connect_read_pipe(lambda: protocol, sys.stdin)
     async for line in typed:
         writer.write(line)
         await writer.drain()

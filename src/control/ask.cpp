@@ -109,7 +109,7 @@ int print_answer(const Arguments& arguments, const Json& answer,
   if (answer.contains("error")) {
     report_failure(answer, json);
     const Json& error = answer["error"];
-    return error == "usage" || error == "bad_address" || error == "unknown_name" ? 2 : 1;
+    return error == "usage" || error == "bad_address" ? 2 : 1;
   }
   if (json) {
     print_line(json_line(answer));

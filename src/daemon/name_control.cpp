@@ -105,11 +105,12 @@ void answer_names(ControlServer& control, Client& client, NameStore& store, List
     const std::string label = requested_name(request, "label");
     const auto publisher = requested_service(request, reply);
     if (!publisher) return;
-    lists.follow(label, *publisher, [&, reply, label](const std::optional<ListFailure>& failure) {
+    const auto done = [&, reply, label](const std::optional<ListFailure>& failure) {
       if (failure) return reply.fail(failure->error, failure->message);
       if (!store.entries().contains(label)) return reply.fail("failed", "it was just unfollowed");
       reply.send(list_json(store.entries().at(label), lists));
-    });
+    };
+    reply.on_hangup(lists.follow(label, *publisher, done));
   });
   control.handle("name-unfollow", {"label"}, [&](const Json& request, const Reply& reply) {
     const std::string label = requested_name(request, "label");

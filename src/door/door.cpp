@@ -22,6 +22,7 @@ constexpr Duration kAskEvery = 200ms;
 constexpr Duration kLongestWait = 30s;
 // A client that has just started first fetches the list that the name is from.
 constexpr Duration kAnswerPatience = 90s;
+constexpr Duration kExplainWaitAfter = 5s;
 // For the last bytes of an application that has gone, while the service may be sending without end.
 constexpr Pump::Patience kReceiptPatience{0, 5s};
 // The same where an exit status depends on them. On a thin line the receipt can be a whole window
@@ -176,7 +177,7 @@ void Door::ask() {
 void Door::answered(const Json& answer) {
   const std::string error = answer.value("error", "");
   if (error == "unknown_command") throw UsageError(state_.string() + " is not a client's folder");
-  if (error == describe(Fault::kUnknownName).name) throw UsageError(answer.value("message", ""));
+  if (error == describe(Fault::kUnknownName).name) throw Error(answer.value("message", ""));
   first_address_ = answer.value("address", first_address_);
   endpoint_ = Endpoint::parse(answer.value("listen", ""));
   if (endpoint_ && kind_ == Kind::kStreams) version_ = choose_version(answer);
@@ -196,6 +197,14 @@ void Door::answered(const Json& answer) {
 
 bool Door::await_client() {
   awaited_ = true;
+  Timer notice(loop_);
+  if (!name_.empty()) {
+    notice.start(kExplainWaitAfter, [] {
+      log::warning(
+          "waiting for the client, which first fetches the list that a name is from; that can take "
+          "a minute");
+    });
+  }
   loop_.run();
   return endpoint_.has_value();
 }

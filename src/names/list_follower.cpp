@@ -38,10 +38,12 @@ ListFollower::ListFollower(Scheduler& scheduler, Random& random, NameStore& stor
   }
 }
 
-void ListFollower::follow(const std::string& label, const ServiceKey& publisher, const Done& done) {
+Task ListFollower::follow(const std::string& label, const ServiceKey& publisher, const Done& done) {
   store_.require_room(label, Kind::kList);
   cancel_follow(label);
-  start(label, publisher, Reason::kFollow).waiting.push_back(done);
+  Fetch& fetch = start(label, publisher, Reason::kFollow);
+  fetch.waiting.push_back(done);
+  return [called_off = fetch.called_off] { *called_off = true; };
 }
 
 void ListFollower::unfollow(const std::string& label, const DiskDone& done) {
@@ -103,7 +105,8 @@ ListFollower::Fetch& ListFollower::start(const std::string& label, const Service
 
 void ListFollower::finish(const Fetch& fetch, const std::variant<Bytes, ListFailure>& result) {
   const Bytes* file = std::get_if<Bytes>(&result);
-  const bool is_wanted = fetch.reason == Reason::kFollow || is_followed(fetch);
+  const bool is_wanted =
+      (fetch.reason == Reason::kFollow && !*fetch.called_off) || is_followed(fetch);
   const auto failure = !is_wanted        ? unfollowed()
                        : file != nullptr ? store(fetch, *file)
                                          : std::get<ListFailure>(result);

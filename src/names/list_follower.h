@@ -33,7 +33,8 @@ class ListFollower {
                Duration gap);
 
   // Fetches the list now, and follows it only if that works. Both throw as the store does.
-  void follow(const std::string& label, const ServiceKey& publisher, const Done& done);
+  // The task that it returns calls the following off, unless the list has come by then.
+  Task follow(const std::string& label, const ServiceKey& publisher, const Done& done);
   void unfollow(const std::string& label, const DiskDone& done);
   // Fetches every list now.
   void refresh(const Task& done);
@@ -55,6 +56,7 @@ class ListFollower {
     std::shared_ptr<void> download;
     // Another has stored a list meanwhile, so an older one is no sign of a rollback.
     bool overtaken = false;
+    std::shared_ptr<bool> called_off = std::make_shared<bool>();
   };
   struct Schedule {
     explicit Schedule(Scheduler& scheduler) : next(scheduler) {}

@@ -16,8 +16,8 @@ inline constexpr std::string_view kNameRule =
 // begins with "xn--" as Unicode.
 bool is_name(std::string_view part);
 
-// The parts in front of ".lantern", in small letters. Nothing unless each is a name. It accepts
-// what parse_address does: any letter case, a trailing dot and surrounding white space.
+// The parts in front of ".lantern", in small letters. Nothing unless the last is a name. It
+// accepts what parse_address does: any letter case, a trailing dot and surrounding white space.
 using NameParts = std::vector<std::string>;
 std::optional<NameParts> parse_name(std::string_view host);
 

@@ -21,8 +21,10 @@ class Pages(dict):
     def __init__(self, pages):
         super().__init__(pages)
         self.held = threading.Lock()
+        self.asked = threading.Event()
 
     def get(self, *key):
+        self.asked.set()
         with self.held:
             return super().get(*key)
 
@@ -49,6 +51,13 @@ def signed(lab, sites, signer="paper", **names):
     (folder / "names.toml").write_text("".join(f'{it} = "{names[it]}"\n' for it in names))
     run("name", "sign", "--state", sites.host.state, signer, "names.toml", "--out=list", cwd=folder)
     return (folder / "list").read_bytes()
+
+
+def browse_words(lab):
+    browser = lab.folder("browser") / "firefox"
+    browser.write_text("#!/bin/sh\n")
+    browser.chmod(0o755)
+    return ["browse", "--browser", browser, "--allow-unconfined"]
 
 
 def ways_in(client, tips, port):
@@ -91,6 +100,50 @@ def test_a_listed_name_leads_the_same_way_by_every_door_and_follows_an_update(la
     assert client.ask("check", tips)["error"] == "unknown_name"
     assert "unknown_name" in run("connect", "--state", client.state, f"{tips}:80", status=1).stderr
     run("run", "--state", client.state, "getent", "hosts", tips, status=2)
+
+
+@pytest.mark.parametrize("part", ["xn--caf-dma", "_acme", "my_app"])
+def test_a_subdomain_of_a_name_need_not_be_a_name(lab, network, sites, part):
+    host, port = f"{part}.wiki.lantern", lab.port()
+    client = lab.client(network, f"--forward=127.0.0.1:{port}={host}:80")
+    name(client, "add", "wiki", sites.old)
+    assert [way().split()[-1] for way in ways_in(client, host, port)] == ["old"] * 5
+
+
+def test_an_unknown_name_is_no_usage_error(lab, network):
+    client = lab.client(network)
+    for words in (["check"], ["fetch"], browse_words(lab)):
+        said = run(*words, "--state", client.state, "nobody.lantern", status=1).stderr
+        assert "name" in said
+
+
+def test_an_interrupted_follow_follows_nothing(lab, network, sites):
+    client = lab.client(network)
+    sites.served[LIST] = signed(lab, sites, tips=sites.old)
+    with sites.served.held:
+        sites.served.asked.clear()
+        words = ["name", "follow", "--state", client.state, "dropped", sites.paper]
+        with subprocess.Popen([client.command[0], *words]) as process:
+            assert sites.served.asked.wait(PATIENCE)
+            process.kill()
+        client.status()
+    assert "error" not in name(client, "follow", "paper", sites.paper)
+    assert [each["label"] for each in name(client, "refresh")["lists"]] == ["paper"]
+
+
+def test_browse_says_that_it_waits_for_a_list(lab, network, sites):
+    client = lab.client(network)
+    sites.served[LIST] = signed(lab, sites, tips=sites.old)
+    assert "error" not in name(client, "follow", "paper", sites.paper)
+    client.stop()
+    words = [client.command[0], *browse_words(lab), "--state", client.state, "tips.paper.lantern"]
+    with sites.served.held:
+        client.start()
+        client.wait_until_ready()
+        process = lab.enter_context(subprocess.Popen(words, stderr=subprocess.PIPE))
+        lab.callback(process.kill)
+        assert any(b"fetches the list" in line for line in process.stderr)
+    assert process.wait(PATIENCE) == 0
 
 
 def test_a_forged_older_or_oversized_list_is_refused(lab, network, sites):

@@ -258,9 +258,9 @@ def test_the_guides_chat_programs_are_built_against_the_package_and_talk(unpacke
     for section, name in (("In C", "chat.c"), ("In Python", "chat.py")):
         assert guide.take(section) == (folder / name).read_text()
 
-    def start(program, *address):
+    def start(program, *address, stdin=subprocess.PIPE):
         words = [*program.split(), lab.folder("state"), network.file, *address]
-        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+        pipes = {"stdin": stdin, "stdout": subprocess.PIPE, "text": True}
         chat = lab.enter_context(subprocess.Popen(words, cwd=folder, env=guide.env, **pipes))
         lab.callback(chat.kill)
         return chat
@@ -274,3 +274,8 @@ def test_the_guides_chat_programs_are_built_against_the_package_and_talk(unpacke
             speaker.stdin.close()
             assert hearer.stdout.readline() == f"this is {speaker.pid}\n"
         assert waiting.wait() == calling.wait() == 0
+    waiting = start(f"{patient} ./chat", stdin=subprocess.DEVNULL)
+    with (folder / "chat.py").open() as file:
+        calling = start(f"{patient} {python}", waiting.stdout.readline().strip(), stdin=file)
+    assert waiting.stdout.read() == (folder / "chat.py").read_text()
+    assert waiting.wait() == calling.wait() == 0
