@@ -41,6 +41,12 @@ The caller must be held inside `connect` until it has been named. That can be do
 It was not built in. Nothing tells of a dropped SYN, so each forward would poll for ever, and one scan of `/proc/net/tcp` took 9 to 13 ms on a loaded machine. And a caller that a firewall redirects
 to the port is listed under another address, so it would hang. That harms more users than the bug does.
 
+**A prototype** on plain sockets then found its callers by sock_diag, and lost none of 30 messages behind stalls of 0.15 s. It failed in two other ways:
+
+- A scan walks the kernel's whole table, and took 1.1 ms of CPU with 524,288 buckets. One every 10 ms is a ninth of a core, for an idle client.
+- The dial is an ordinary one. When the caller gave up after the scan and another socket listened at its port, the forward joined that socket, in 26 of 30 tries.
+  Another user would so get the owner's keys. A second look after the dial would show that, but a stall can delay it until the socket has closed, which is the bug again.
+
 **Done.** A forward says as it starts if this system cannot name a closed caller.
 
 **Test.** `test_local_users.py::test_a_forward_says_at_its_start_if_it_cannot_name_a_closed_caller`, and `test_local_users.py::test_a_forward_knows_who_closed_where_the_kernel_does_not_say`, an expected failure.

@@ -10,6 +10,7 @@
 #include "daemon/serve_config.h"
 #include "daemon/sleep.h"
 #include "daemon/visiting.h"
+#include "door/answer_finisher.h"
 #include "door/forward.h"
 #include "proxy/http_proxy.h"
 
@@ -97,6 +98,7 @@ int run_client(const Arguments& arguments) {
   answer_fetches(daemon.control(), client);
   answer_checks(daemon.control(), client);
   answer_address_numbers(daemon.control(), client);
+  AnswerFinisher finisher(daemon.loop(), daemon.control());
   const Task stop = [&] { daemon.loop().stop(); };
   Timer unused(daemon.loop());
   if (ends_unused) unused.start(kLongestUnused, stop);

@@ -113,8 +113,7 @@ void pass_on_signals(SystemLoop& loop, const std::optional<Child>& program, bool
 }
 
 // As a kernel goes on sending for a program that has ended, however slow the reader. A signal ends
-// the wait, and a program that failed waits for services only so long. False if it was cut short,
-// or a visitor was dropped.
+// the wait, and a program that failed waits for services only so long. False if it was cut short.
 bool linger(SystemLoop& loop, Door& door, ProgramStreams& streams,
             std::list<PublishedPort>& published, bool failed) {
   streams.program_ended();
@@ -146,8 +145,7 @@ bool linger(SystemLoop& loop, Door& door, ProgramStreams& streams,
   if (cut_off || sending == Outflow::kAwaitsWriter) {
     log::warning("connections that outlived the program were reset");
   }
-  return !gave_up && sending != Outflow::kAwaitsReader &&
-         std::ranges::none_of(published, &PublishedPort::dropped_any);
+  return !gave_up && sending != Outflow::kAwaitsReader;
 }
 
 int run_program(const Arguments& arguments) {
@@ -212,7 +210,13 @@ int run_program(const Arguments& arguments) {
   if (told_to_stop) streams->soften_past();
   const int status = program->exit_status().value_or(1);
   const bool waited = linger(loop, door, *streams, published, status != 0);
-  const ProgramStreams::Verdict sent = streams->verdict();
+  ProgramStreams::Verdict sent = streams->verdict();
+  for (PublishedPort& port : published) {
+    const Fate fate = port.hand_over(arguments["state"].path());
+    if (fate == Fate::kLost) ++sent.losses;
+    if (fate == Fate::kInDoubt)
+      sent.doubts.insert("the client will send a slow visitor the rest of its answer");
+  }
   if (!waited || sent.losses > 0) {
     log::warning("the program has ended, and not all that it sent was delivered");
     return status == 0 ? exit_status_of(Fate::kLost) : status;

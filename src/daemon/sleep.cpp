@@ -16,7 +16,8 @@ void answer_sleep(Daemon& daemon, node::Node& node) {
       if (node.is_asleep()) {
         daemon.control().allow_only(
             {"sleep", "wake", "network-changed", "status", "list", "key", "door", "resolve",
-             "address-numbers", "name-add", "name-remove", "name-unfollow", "name-list"},
+             "address-numbers", "name-add", "name-remove", "name-unfollow", "name-list",
+             "finish-answer"},
             failure("asleep", "the daemon is asleep; run 'lanternhouse wake' first"));
         daemon.control().end_disallowed(failure(
             "asleep", "the daemon was put to sleep meanwhile; a change may still take effect"));

@@ -42,6 +42,20 @@ Outflow Pump::wind_up(End from) {
   return Outflow::kDelivered;
 }
 
+std::optional<ByteSpan> Pump::rest_from(End from, std::size_t most) {
+  Source& source = sources_.at(from);
+  if (splice_.is_broken(from) || splice_.is_broken(Splice::other(from))) return std::nullopt;
+  if (splice_.receiving(from).is<receiving::Done>()) return source.held;
+  // While it waits for the source, it would not notice bytes that are taken here.
+  for (ByteArray<kBlock> block{}; !source.is_quiet && source.held.size() <= most;) {
+    const Transfer got = source.pipe->read(block);
+    if (got.status == Transfer::kEnded) return source.held;
+    if (got.status != Transfer::kDone) break;
+    append(source.held, ByteSpan(block).first(got.size));
+  }
+  return std::nullopt;
+}
+
 // One block for each turn of the loop, so that no stream starves another.
 void Pump::pump(End from) {
   if (sources_.at(from).held.empty()) fill(from);

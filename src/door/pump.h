@@ -7,7 +7,7 @@ namespace lh {
 // How far one direction has got. Of several, the greatest is the one to wait for.
 enum class Outflow { kDelivered, kAwaitsWriter, kAwaitsReader };
 
-// Moves the bytes of a Splice between two pipes, holding 128 KiB at most. The near one is the
+// Moves the bytes of a Splice between two pipes, holding 128 KiB as a rule. The near one is the
 // visitor's. Destroying it resets both, unless they have ended cleanly.
 class Pump {
  public:
@@ -28,6 +28,10 @@ class Pump {
   // For when the program at that side has ended. Once all that it sent is delivered, with its end,
   // the other side will be closed without a reset.
   Outflow wind_up(End from);
+  // Reads ahead, and gives all from that side that is not yet passed on. Nothing unless its end has
+  // come within about `most` bytes, and neither side is broken. Copying goes on as before.
+  std::optional<ByteSpan> rest_from(End from, std::size_t most);
+  std::size_t held(End from) const { return sources_.at(from).held.size(); }
   std::uint64_t passed(End from) const { return splice_.passed(from); }
 
   std::function<Patience()> patience_for_near = [] { return Patience(); };

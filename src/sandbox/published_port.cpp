@@ -16,6 +16,8 @@ constexpr Duration kLookEvery = 100ms;
 constexpr Duration kLookForRoomEvery = 5ms;
 // Or any visitor could keep a server that has ended from being started again.
 constexpr Duration kLongestStall = 60s;
+// For the kernel to give up all that the program left in a socket.
+constexpr int kMostLooksForEnd = 20;
 // A program that writes more than this after its host has gone may never read.
 constexpr Pump::Patience kHostsLastBytes{std::uint64_t{256} << 10, 0s};
 
@@ -30,6 +32,11 @@ struct PublishedPort::Visit {
   // Once the program has ended: how far its answer had got, and since when.
   std::optional<std::uint64_t> taken;
   Time stalled_since;
+  // Once that has lasted too long: whether the pump holds all the rest.
+  bool is_kept = false;
+  int looks_for_end = 0;
+  // The pump owns it.
+  int host_descriptor = -1;
 };
 
 PublishedPort::PublishedPort(SystemLoop& loop, const Enclosure& enclosure, std::uint16_t port,
@@ -53,12 +60,33 @@ Outflow PublishedPort::wind_up() {
     if (std::exchange(visit.taken, taken) != taken || sending != Outflow::kAwaitsReader) {
       visit.stalled_since = loop_.now();
     }
-    const bool stalled = loop_.now() - visit.stalled_since > kLongestStall;
-    if (!stalled) all = std::max(all, sending);
-    dropped_any_ |= stalled;
-    return stalled;
+    if (!visit.is_kept && loop_.now() - visit.stalled_since > kLongestStall) keep_for_client(visit);
+    const bool dropped = visit.looks_for_end > kMostLooksForEnd;
+    if (!dropped && !visit.is_kept) all = std::max(all, sending);
+    dropped_any_ |= dropped;
+    return dropped;
   });
   return all;
+}
+
+void PublishedPort::keep_for_client(Visit& visit) {
+  const std::size_t held = visit.pump->held(Splice::kFar);
+  visit.is_kept = visit.pump->rest_from(Splice::kFar, room_).has_value();
+  const std::size_t more = visit.pump->held(Splice::kFar) - held;
+  room_ -= std::min(room_, more);
+  if (!visit.is_kept && more == 0) ++visit.looks_for_end;
+}
+
+Fate PublishedPort::hand_over(const Path& state) {
+  Fate fate = Fate::kRead;
+  for (Visit& visit : visits_) {
+    if (!visit.is_kept || visit.pump->wind_up(Splice::kFar) == Outflow::kDelivered) continue;
+    const auto rest = visit.pump->rest_from(Splice::kFar, AnswerFinisher::kMostBytes);
+    dropped_any_ |= !rest;
+    if (rest && !leave_to_client(state, visit.host_descriptor, *rest)) return Fate::kLost;
+    fate = Fate::kInDoubt;
+  }
+  return dropped_any_ ? Fate::kLost : fate;
 }
 
 void PublishedPort::follow() {
@@ -113,6 +141,7 @@ void PublishedPort::join(std::error_code error) {
   visits_.splice(visits_.end(), waiting_, place);
   auto program = pipe_of(std::move(place->dialling));
   program->ask(0);
+  place->host_descriptor = descriptor_of(*place->host);
   auto outside = host_pipe(loop_, std::move(place->host));
   Pump& pump = place->pump.emplace(loop_, std::move(outside), std::move(program));
   pump.patience_for_near = [] { return kHostsLastBytes; };

@@ -3,10 +3,12 @@
 #include <list>
 
 #include "base/random.h"
+#include "door/answer_finisher.h"
 #include "door/pump.h"
 #include "runtime/local_readers.h"
 #include "runtime/system_socket.h"
 #include "sandbox/enclosure.h"
+#include "session/fate.h"
 
 namespace lh {
 
@@ -23,12 +25,15 @@ class PublishedPort {
   ~PublishedPort();
 
   // For when the program has ended: see Pump::wind_up.
-  // It drops a visitor who stops reading.
+  // It does not wait for a visitor who seems to have stopped reading.
   Outflow wind_up();
-  bool dropped_any() const { return dropped_any_; }
+  // At the very end: leaves such visitors to the client in `state`. The worst fate of their
+  // answers.
+  Fate hand_over(const Path& state);
 
  private:
   struct Visit;
+  void keep_for_client(Visit& visit);
   void follow();
   void admit(std::unique_ptr<Socket> socket);
   void dial_next();
@@ -45,6 +50,8 @@ class PublishedPort {
   std::list<Visit> waiting_;
   std::list<Visit> visits_;
   bool dropped_any_ = false;
+  // For reading ahead.
+  std::size_t room_ = AnswerFinisher::kMostBytes;
   std::unique_ptr<HeldPort> listener_;
   bool warned_ = false;
   Timer next_look_{loop_};

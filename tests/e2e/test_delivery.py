@@ -1,6 +1,5 @@
 """Success, a receipt or a clean end means that the other side has every byte."""
 
-import itertools
 import os
 import queue
 import resource
@@ -231,8 +230,17 @@ ANSWER_AND_END = (
 )
 
 
+def status_as_minutes_pass(process, clock):
+    for minutes in range(2, 200, 2):
+        clock.write_text(f"+{60 * minutes}")
+        with suppress(subprocess.TimeoutExpired):
+            return process.wait(A_WHILE)
+    pytest.fail("a visitor who reads nothing holds `run` for ever")
+
+
 @pytest.mark.parametrize("reads", [True, False])
-def test_a_published_server_may_answer_and_end(lab, client, tmp_path, reads):
+def test_a_published_server_may_answer_and_end(lab, network, tmp_path, reads):
+    client = lab.client(network)
     port, clock = lab.port(), tmp_path / "clock"
     words = ["--publish", f"7=127.0.0.1:{port}", "--", "env", "-i", "/usr/bin/python3", "-uc"]
     process = command(lab, client, "run", *words, ANSWER_AND_END, env=os.environ | jumping(clock))
@@ -244,12 +252,8 @@ def test_a_published_server_may_answer_and_end(lab, client, tmp_path, reads):
         assert len(read_all(stream)) == 1_000_000
         assert process.wait(PATIENCE) == 0
         return
-    for minutes in itertools.count(2, 2):
-        assert minutes < 200, "a visitor who reads nothing holds `run` for ever"
-        clock.write_text(f"+{60 * minutes}")
-        with suppress(subprocess.TimeoutExpired):
-            assert process.wait(A_WHILE) == 1
-            break
+    client.stop()
+    assert status_as_minutes_pass(process, clock) == 1
     assert b"not all that it sent" in process.stderr.read()
     with pytest.raises(ConnectionResetError):
         read_all(stream)
@@ -350,35 +354,43 @@ if input() == "read":
     assert [sender.wait(PATIENCE) for sender in senders] == [0 if reads else 1] * 4
 
 
-@known_issue
-def test_an_ended_published_server_waits_for_a_steady_reader(lab, network, client, tmp_path):
+@pytest.mark.parametrize("unix", [False, True])
+def test_a_slow_reader_gets_all_from_an_ended_published_server(lab, network, client, tmp_path, unix):
     server = """
 import contextlib, socket
 listener = socket.create_server(("", 7))
 print()
-while not (stream := listener.accept()[0]).recv(1):
-    pass
+while True:
+    with contextlib.suppress(ConnectionError):
+        if (stream := listener.accept()[0]).recv(1):
+            break
 stream.settimeout(2)
+sent, pattern = 0, bytes(range(251)) * 256
 with contextlib.suppress(TimeoutError):
     while True:
-        stream.send(bytes(1 << 16))
-print()
+        sent += stream.send(pattern[sent % 251 :])
+print(sent)
 """
     port, clock = lab.port(), tmp_path / "clock"
-    words = ["--publish", f"7=127.0.0.1:{port}", "--", "env", "-i", "/usr/bin/python3", "-uc"]
+    place = f"{lab.folder('s')}/7" if unix else ("127.0.0.1", port)
+    backend = f"unix:{place}" if unix else f"127.0.0.1:{port}"
+
+    def listens():
+        with socket.socket(socket.AF_UNIX if unix else socket.AF_INET) as probe:
+            return probe.connect_ex(place) == 0
+
+    words = ["--publish", f"7={backend}", "--", "env", "-i", "/usr/bin/python3", "-uc"]
     process = command(lab, client, "run", *words, server, env=os.environ | jumping(clock))
     process.stdout.readline()
-    with socket.socket() as first:
-        eventually(lambda: first.connect_ex(("127.0.0.1", port)) == 0, "the published port")
-    with client.connect(lab.host(network, {7: f"127.0.0.1:{port}"}).address, 7) as stream:
+    eventually(listens, "the published port")
+    with client.connect(lab.host(network, {7: backend}).address, 7) as stream:
         stream.sendall(b"?")
-        process.stdout.readline()
-        with promised():
-            for seconds in range(20, 120, 20):
-                read_exactly(stream, 1000)
-                clock.write_text(f"+{seconds}")
-                time.sleep(A_WHILE)
-            assert not select.select([process.stderr], [], [], A_WHILE)[0]
+        sent, got = int(process.stdout.readline()), read_exactly(stream, 1000)
+        assert status_as_minutes_pass(process, clock) == 121
+        assert command(lab, client, "run", *words, server).stdout.readline() == b"\n"
+        eventually(listens, "the next server")
+        got += read_all(stream)
+        assert len(got) == sent and (bytes(range(251)) * (sent // 251 + 1)).startswith(got)
 
 
 def test_connect_fails_if_a_local_backend_leaves_its_input_unread(lab, network, client):

@@ -1,0 +1,122 @@
+#include "door/answer_finisher.h"
+
+#include <sys/mman.h>
+#include <sys/socket.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/error.h"
+#include "base/log.h"
+#include "control/ask.h"
+#include "runtime/descriptor_passing.h"
+
+namespace lh {
+namespace {
+
+constexpr std::size_t kBlock = std::size_t{64} << 10;
+constexpr Duration kLookEvery = 1s;
+constexpr Duration kPatience = 10s;
+
+}  // namespace
+
+// The file comes over the channel, and then the socket.
+struct AnswerFinisher::Answer {
+  Answer(SystemLoop& loop, int from)
+      : files{loop.files().take(), loop.files().take(), loop.files().take()},
+        channel(loop, from),
+        next_look(loop) {}
+
+  std::array<OpenFiles::Lease, 3> files;
+  Watch channel;
+  FileDescriptor rest;
+  std::size_t size = 0;
+  std::size_t sent = 0;
+  std::unique_ptr<Socket> host;
+  Timer next_look;
+};
+
+AnswerFinisher::AnswerFinisher(SystemLoop& loop, ControlServer& control) : loop_(loop) {
+  control.handle("finish-answer", {},
+                 [this](const Json& /*request*/, const Reply& reply) { expect(reply); });
+}
+
+AnswerFinisher::~AnswerFinisher() = default;
+
+void AnswerFinisher::expect(const Reply& reply) {
+  std::array<int, 2> ends{};
+  // The client's own streams keep at least half of the files.
+  if (loop_.files().left() < 3 * (answers_.size() + 2) ||
+      socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0, ends.data()) != 0) {
+    throw Error("the limit of open files is reached");
+  }
+  const auto answer = answers_.emplace(answers_.end(), loop_, ends[0]);
+  answer->channel.when(Watch::kReadable, [this, answer] { receive(answer); });
+  reply.enclose(FileDescriptor(ends[1]).get());
+  reply.send(Json::object());
+}
+
+void AnswerFinisher::receive(Place answer) {
+  FileDescriptor given(receive_descriptor(answer->channel.descriptor()));
+  if (!given) {
+    answers_.erase(answer);
+    return;
+  }
+  if (!answer->rest) {
+    answer->size = std::max<off_t>(lseek(given.get(), 0, SEEK_END), 0);
+    answer->rest = std::move(given);
+    return answer->channel.when(Watch::kReadable, [this, answer] { receive(answer); });
+  }
+  answer->host = loop_.adopt(given.release());
+  answer->host->reset_on_close(true);
+  answer->host->when_writable([this, answer] { send(answer); });
+  std::size_t held = 0;
+  for (const Answer& each : answers_) held += each.size;
+  while (held > kMostBytes || answers_.size() > kMostAnswers) {
+    log::warning("a visitor of a server that has ended is dropped, to make room for another");
+    held -= answers_.front().size;
+    answers_.pop_front();
+  }
+}
+
+// Nothing is read from the socket, since the host would take that for the server's reading.
+void AnswerFinisher::send(Place answer) {
+  if (answer->sent == answer->size) {
+    answer->host->shut_down_writing();
+    return close_once_delivered(answer);
+  }
+  ByteArray<kBlock> block{};
+  const ssize_t got =
+      pread(answer->rest.get(), block.data(), block.size(), static_cast<off_t>(answer->sent));
+  const Transfer put =
+      got > 0 ? answer->host->write(ByteSpan(block).first(got)) : Transfer{Transfer::kFailed};
+  if (put.status == Transfer::kFailed) {
+    answers_.erase(answer);
+    return;
+  }
+  answer->sent += put.size;
+  answer->host->when_writable([this, answer] { send(answer); });
+}
+
+void AnswerFinisher::close_once_delivered(Place answer) {
+  const Delivery delivery = answer->host->delivery();
+  if (delivery == Delivery::kPending) {
+    return answer->next_look.start(kLookEvery, [this, answer] { close_once_delivered(answer); });
+  }
+  answer->host->reset_on_close(delivery != Delivery::kDone);
+  answers_.erase(answer);
+}
+
+bool leave_to_client(const Path& state, int socket, ByteSpan rest) {
+  const FileDescriptor file(memfd_create("answer", MFD_CLOEXEC));
+  if (write(file.get(), rest.data(), rest.size()) != std::ssize(rest)) return false;
+  SystemLoop loop;
+  Question question(loop, state, {{"command", "finish-answer"}}, kPatience);
+  if (question.await(loop).contains("error")) return false;
+  const std::vector<FileDescriptor> channel = question.take_enclosed();
+  if (channel.size() != 1 || !channel[0]) return false;
+  send_descriptor(channel[0].get(), file.get());
+  send_descriptor(channel[0].get(), socket);
+  return true;
+}
+
+}  // namespace lh
