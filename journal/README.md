@@ -137,5 +137,6 @@ and what went wrong. Today's figures are under `docs/`.
 | [rig](rig.md) | One harness for real processes in place of seven, and shaped packets |
 | [ci-time](ci-time.md) | Where CI spent its time |
 | [rare-failures](rare-failures.md) | Finding the tests that fail once in fifty runs |
+| [sockets-against-documentation](sockets-against-documentation.md) | Our uses of sock_diag, TCP and `SCM_RIGHTS`, beside the manual pages |
 | [cost-of-fixes](cost-of-fixes.md) | What the fixes of 0.3.0 cost a visit |
 | [cost-of-0.4.1](cost-of-0.4.1.md) | What those of 0.4.1 cost, through each interface |
