@@ -31,4 +31,5 @@ and with `TCP_NOTSENT_LOWAT` 4,096 as well, after 196 to 462 kB.
 | Leave a process behind to finish, and exit 121 | systemd ends it with the unit. Elsewhere one stalled visitor keeps a process for each restart |
 | Wait without limit | `Restart=` waits for `run` to exit, so any visitor could keep a server down |
 
-**Test.** `test_delivery.py::test_a_slow_reader_gets_all_from_an_ended_published_server`.
+**Test.** `test_delivery.py::test_an_ended_published_servers_slow_reader_gets_all`.
+Expected to fail: `test_a_slow_reader_gets_all_from_a_child_of_an_ended_published_server`.

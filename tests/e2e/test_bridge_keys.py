@@ -51,7 +51,8 @@ def test_a_bridge_restored_without_a_key_does_not_start_with_another_line(lab, b
 
 
 def test_a_bridge_that_is_given_another_port_says_that_its_line_has_changed(lab, bridge):
-    bridge.command[bridge.command.index("--colour=amber") + 1] = f"--advertise=127.0.0.1:{lab.port()}"
+    place = bridge.command.index("--colour=amber") + 1
+    bridge.command[place] = f"--advertise=127.0.0.1:{lab.port()}"
     assert line_after_restart(bridge) != bridge.line
     assert "line has changed" in bridge.log.read_text()
 

@@ -259,6 +259,34 @@ def test_a_published_server_may_answer_and_end(lab, network, tmp_path, reads):
         read_all(stream)
 
 
+@known_issue
+def test_a_slow_reader_gets_all_from_a_child_of_an_ended_published_server(lab, client, tmp_path):
+    server = """
+import os, socket, time
+listener = socket.create_server(("", 7))
+print()
+stream = listener.accept()[0]
+if os.fork() == 0:
+    stream.sendall(bytes(1_000_000))
+    time.sleep(999)
+input()
+"""
+    port, clock = lab.port(), tmp_path / "clock"
+    words = ["--publish", f"7=127.0.0.1:{port}", "--", "env", "-i", "/usr/bin/python3", "-uc"]
+    process = command(lab, client, "run", *words, server, env=os.environ | jumping(clock))
+    process.stdout.readline()
+    stream = narrow_socket(lab)
+    eventually(lambda: stream.connect_ex(("127.0.0.1", port)) == 0, "the published port")
+    got = len(stream.recv(1))
+    os.write(process.stdin.fileno(), b"\n")
+    status_as_minutes_pass(process, clock)
+    with suppress(ConnectionResetError):
+        while block := stream.recv(1 << 16):
+            got += len(block)
+    with promised():
+        assert got == 1_000_000
+
+
 RECEIVE_ONLY = """
 import socket, sys
 listener = socket.create_server(("", 7))
@@ -355,7 +383,7 @@ if input() == "read":
 
 
 @pytest.mark.parametrize("unix", [False, True])
-def test_a_slow_reader_gets_all_from_an_ended_published_server(lab, network, client, tmp_path, unix):
+def test_an_ended_published_servers_slow_reader_gets_all(lab, network, client, tmp_path, unix):
     server = """
 import contextlib, socket
 listener = socket.create_server(("", 7))
