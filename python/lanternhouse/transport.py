@@ -2,6 +2,9 @@
 
 import asyncio
 import ctypes
+from asyncio.base_events import _SendfileFallbackProtocol  # type: ignore[attr-defined]
+from asyncio.constants import _SendfileMode
+from asyncio.transports import _FlowControlMixin
 from collections import deque
 from contextlib import ExitStack, suppress
 
@@ -17,17 +20,23 @@ _HIGH_WATER = 64 << 10
 _EVERYTHING = (1 << 64) - 1
 
 
-class Transport(asyncio.Transport):
+class Transport(_FlowControlMixin):
     """Its extra info "key" is the public key that a visitor proved, or None."""
 
+    # asyncio's `start_tls` and `sendfile` ask for these, the base class and `_force_close`.
+    _start_tls_compatible = True
+    _sendfile_compatible = _SendfileMode.FALLBACK
+
     def __init__(self, events: Events, handle: int, protocol: asyncio.Protocol) -> None:
-        super().__init__({"key": text_from(c.lh_stream_key, handle) or None})
-        self._events, self._handle, self._protocol = events, handle, protocol
+        super().__init__({"key": text_from(c.lh_stream_key, handle) or None}, events.loop)
+        self._events, self._handle = events, handle
+        self._protocol: asyncio.Protocol | asyncio.BufferedProtocol = protocol
+        self._marked = 0
         self._unsent: deque[bytes] = deque()
         self._unsent_size = self._written = self._received = 0
         self._error: Exception | None = None
         self._limits = (_HIGH_WATER // 4, _HIGH_WATER)
-        self._reading_paused = self._writing_paused = False
+        self._reading_paused = self._protocol_paused = False
         self._read_end = self._wrote_end = self._closing = self._lost = False
         # After an error: how many bytes were read, and up to how many a flush has called lost.
         self._delivered = self._reported = 0
@@ -40,18 +49,24 @@ class Transport(asyncio.Transport):
         return self._protocol
 
     def set_protocol(self, protocol: asyncio.BaseProtocol) -> None:
-        if not isinstance(protocol, asyncio.Protocol):
-            raise MisuseError("the protocol must be an asyncio.Protocol")
-        self._protocol = protocol
-        self._mark(_EVERYTHING)
+        if not isinstance(protocol, (asyncio.Protocol, asyncio.BufferedProtocol)):
+            raise MisuseError("the protocol must be an asyncio.Protocol or BufferedProtocol")
+        former, self._protocol = self._protocol, protocol
+        # That of `sendfile` stands in for a while. It takes over a pause, and reads nothing.
+        if protocol is former or isinstance(protocol, _SendfileFallbackProtocol):
+            return
+        self._protocol_paused = False
+        if not isinstance(former, _SendfileFallbackProtocol):
+            self._mark(_EVERYTHING)
 
     def mark_read(self) -> None:
         """From now on, bytes count as read only once this is called after they came."""
         self._mark(self._received)
 
     def _mark(self, count: int) -> None:
+        self._marked = max(self._marked, count)
         with suppress(ClosedError):
-            c.lh_mark_read(self._handle, count)
+            c.lh_mark_read(self._handle, self._marked)
 
     def is_reading(self) -> bool:
         return not (self._reading_paused or self._read_end or self._closing)
@@ -112,6 +127,9 @@ class Transport(asyncio.Transport):
     def abort(self) -> None:
         self._lose(None)
 
+    def _force_close(self, error: Exception | None) -> None:
+        self._lose(error)
+
     async def flush(self) -> None:
         written = self._written
 
@@ -160,8 +178,8 @@ class Transport(asyncio.Transport):
         is_ending = self._unsent and (self._closing or self._wrote_end)
         (self._events.ending.add if is_ending else self._events.ending.discard)(self._handle)
         low, high = self._limits
-        if self._writing_paused != (self._unsent_size > (low if self._writing_paused else high)):
-            self._writing_paused = paused = not self._writing_paused
+        if self._protocol_paused != (self._unsent_size > (low if self._protocol_paused else high)):
+            self._protocol_paused = paused = not self._protocol_paused
             self._protocol.pause_writing() if paused else self._protocol.resume_writing()
         if self._closing and not self._unsent and not self._lost:
             c.lh_close(self._handle)
@@ -171,10 +189,21 @@ class Transport(asyncio.Transport):
         return int(c.lh_shutdown(self._handle))
 
     def _receive(self) -> None:
-        size = c.lh_read(self._handle, self._events.scratch, len(self._events.scratch), 0)
+        protocol, buffer = self._protocol, self._events.scratch
+        most = len(buffer)
+        if isinstance(protocol, asyncio.BufferedProtocol):
+            room = memoryview(protocol.get_buffer(-1)).cast("B")
+            most = min(most, len(room))
+        size = c.lh_read(self._handle, buffer, most, 0)
         if size > 0:
             self._received += size
-            self._protocol.data_received(ctypes.string_at(self._events.scratch, size))
+            data = ctypes.string_at(buffer, size)
+            if isinstance(protocol, asyncio.BufferedProtocol):
+                with room:
+                    room[:size] = data
+                protocol.buffer_updated(size)
+            else:
+                protocol.data_received(data)
         elif size == 0:
             self._read_end = True
             if not self._protocol.eof_received():
@@ -210,6 +239,8 @@ def streams_of(events: Events, handle: int, of_service: bool = False) -> Streams
     if isinstance(reader, Reader):
         reader.on_caught_up = transport.mark_read
         transport.mark_read()
+        # By this `start_tls` knows that it is the server. It is never called.
+        protocol._client_connected_cb = lambda *_: None  # type: ignore[attr-defined]
     return reader, asyncio.StreamWriter(transport, protocol, reader, events.loop)
 
 

@@ -25,6 +25,14 @@ def test_asyncio_streams(lab, network):
     python_check(lab.folder("app"), network.file, "streams")
 
 
+def test_sendfile_keeps_the_order_and_confirms_nothing_unread(lab, network):
+    python_check(lab.folder("app"), network.file, "sendfile")
+
+
+def test_both_ends_of_a_stream_start_tls(lab, network):
+    python_check(lab.folder("app"), network.file, "tls")
+
+
 def test_a_flush_keeps_up_with_a_writer_and_a_closing_node_sends_the_rest(lab, network):
     python_check(lab.folder("app"), network.file, "endings")
 

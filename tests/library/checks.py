@@ -4,6 +4,7 @@ import asyncio
 import fcntl
 import os
 import resource
+import ssl
 import sys
 import time
 from pathlib import Path
@@ -81,6 +82,53 @@ async def streams():
         for address, port in ((listener.address, (1 << 32) + 7), (listener.address + "\0", 7)):
             with pytest.raises(ValueError):
                 await visitor.dial(address, port)
+
+
+async def send_file(writer, reader):
+    data = os.urandom(3_000_000)
+    Path("file").write_bytes(data)
+    writer.write(data)
+    hearing = asyncio.create_task(reader.readexactly(2 * len(data) + 4))
+    with open("file", "rb") as file:
+        assert await asyncio.get_running_loop().sendfile(writer.transport, file) == len(data)
+    writer.write(b"tail")
+    await writer.drain()
+    assert await hearing == data + data + b"tail"
+
+
+async def sendfile():
+    async with Node("a", "network.toml") as host, Node("b", "network.toml") as visitor:
+        listener = await listen(host)
+        reader, writer = await dial(visitor, listener.address)
+        far_reader, far_writer = await listener.accept()
+        writer.write(b"ab")
+        assert await far_reader.readexactly(1) == b"a"
+        flushing = asyncio.create_task(lanternhouse.flush(writer))
+        await send_file(far_writer, reader)
+        assert not flushing.done()
+        assert await far_reader.readexactly(1) == b"b"
+        await flushing
+
+
+async def tls():
+    server, client = map(ssl.SSLContext, (ssl.PROTOCOL_TLS_SERVER, ssl.PROTOCOL_TLS_CLIENT))
+    for context in (server, client):
+        # These ciphers need no certificate.
+        context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+        context.maximum_version = ssl.TLSVersion.TLSv1_2
+        context.set_ciphers("AECDH+AES:@SECLEVEL=0")
+    async with Node("a", "network.toml") as host, Node("b", "network.toml") as visitor:
+        listener = await listen(host)
+        reader, writer = await dial(visitor, listener.address)
+        far_reader, far_writer = await listener.accept()
+        await asyncio.gather(far_writer.start_tls(server), writer.start_tls(client))
+        assert writer.get_extra_info("cipher")
+        await send_file(writer, far_reader)
+        far_writer.write(b"answer")
+        far_writer.close()
+        assert await reader.read() == b"answer"
+        writer.close()
+        await asyncio.gather(writer.wait_closed(), far_writer.wait_closed())
 
 
 async def endings():
