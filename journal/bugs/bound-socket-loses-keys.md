@@ -6,8 +6,8 @@
 
 **Cause.** The question to the kernel named no interface, and so matched no socket that is bound to one.
 
-**Fix.** It names the loopback interface, which matches unbound sockets too.
+**Fix.** It names the loopback interface, which matches unbound sockets too. If that finds no caller at another of the machine's own addresses, each device is named in turn.
 
-**Cost.** None. A socket that is bound to another device is still not found, and gets no keys.
+**Cost.** None on loopback.
 
-**Test.** `test_local_users.py::test_a_socket_that_is_bound_to_the_loopback_device_keeps_its_user`.
+**Test.** `test_local_users.py::test_a_socket_that_is_bound_to_the_loopback_device_keeps_its_user`, and the test after it.

@@ -5,6 +5,7 @@
 #include <linux/inet_diag.h>
 #include <linux/netlink.h>
 #include <linux/sock_diag.h>
+#include <net/if.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <sys/socket.h>
@@ -21,11 +22,11 @@
 namespace lh {
 namespace {
 
-constexpr int kLoopbackInterface = 1;
+constexpr unsigned kLoopbackInterface = 1;
 
 // The TCP socket at `local` that would get a packet from `remote`.
-std::optional<inet_diag_msg> find_socket(int kernel, const Endpoint& local,
-                                         const Endpoint& remote) {
+std::optional<inet_diag_msg> find_socket(int kernel, const Endpoint& local, const Endpoint& remote,
+                                         unsigned device = kLoopbackInterface) {
   struct {
     nlmsghdr header;
     inet_diag_req_v2 body;
@@ -38,7 +39,7 @@ std::optional<inet_diag_msg> find_socket(int kernel, const Endpoint& local,
   inet_diag_sockid& id = request.body.id;
   id.idiag_sport = htons(local.port);
   id.idiag_dport = htons(remote.port);
-  id.idiag_if = kLoopbackInterface;  // Or one that is bound to that interface is not found.
+  id.idiag_if = device;  // Or one that is bound to that interface is not found.
   id.idiag_cookie[0] = id.idiag_cookie[1] = INET_DIAG_NOCOOKIE;
   const std::size_t size = local.is_v4() ? 4 : 16;
   std::memcpy(id.idiag_src, ByteSpan(local.ip).last(size).data(), size);
@@ -57,7 +58,16 @@ std::optional<inet_diag_msg> find_socket(int kernel, const Endpoint& local,
 // In our own network namespace.
 std::optional<inet_diag_msg> find_socket(const Endpoint& local, const Endpoint& remote) {
   const int kernel = open_diagnostics();
-  const auto found = find_socket(kernel, local, remote);
+  auto found = find_socket(kernel, local, remote);
+  // One that calls another of this machine's addresses may be bound to that address's device.
+  if (!found && local.ip == remote.ip && !local.is_loopback()) {
+    if (auto* const devices = if_nameindex()) {
+      for (const auto* each = devices; !found && each->if_index != 0; each = std::next(each)) {
+        found = find_socket(kernel, local, remote, each->if_index);
+      }
+      if_freenameindex(devices);
+    }
+  }
   close(kernel);
   return found;
 }

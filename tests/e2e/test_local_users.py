@@ -11,6 +11,7 @@ import pytest
 from harness import PATIENCE, eventually, read_all, run
 from harness.enclosed import Talk, as_user, client_of, inside, needs_root, open_folder, python
 from harness.known import known_issue, promised
+from harness.machines import Internet
 
 OWNER, ANN, BOB = 4001, 4002, 4003
 OUTCOME = """
@@ -257,3 +258,19 @@ def test_a_socket_that_is_bound_to_the_loopback_device_keeps_its_user(lab, netwo
     page = b"HTTP/1.0 200 OK\r\n\r\nsecret"
     address = private_service(lab, network, client, lambda s: s.recv(9999) and s.sendall(page))
     assert client.get(address, "/", "--interface", "lo") == b"secret"
+
+
+@needs_root
+def test_a_socket_that_is_bound_to_another_device_keeps_its_user(lab):
+    internet = Internet(lab)
+    internet.machine()
+    lab.enter_context(internet.router.entered())
+    network = lab.network(relays=12, authorities=1)
+    proxy = "11.1.0.1:1080"
+    client = lab.daemon("client", "--network", network.file, "--socks", proxy, "--http=off")
+    eventually(lambda: "ready" in client.lines(), "the client to be ready")
+    page = b"HTTP/1.0 200 OK\r\n\r\nsecret"
+    address = private_service(lab, network, client, lambda s: s.recv(9999) and s.sendall(page))
+    curl = ["curl", "-qs", "--noproxy", "", "-x", f"socks5h://{proxy}", "--interface", "to1"]
+    for prefix, expected in (([], b"secret"), (as_user(ANN), b"")):
+        assert subprocess.run([*prefix, *curl, address], capture_output=True).stdout == expected
