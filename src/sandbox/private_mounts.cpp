@@ -15,6 +15,7 @@
 #include "base/log.h"
 #include "crypto/text.h"
 #include "sandbox/child.h"
+#include "sandbox/ssh_settings.h"
 
 // What changes a mount here runs in a child with one thread, which ends at its first failure.
 namespace lh {
@@ -38,25 +39,26 @@ std::string name_sources() {
   return text + "hosts: files dns\n";
 }
 
-// Files of /etc, and what the program reads in their place.
-std::map<std::string, std::string> substitutes() {
-  std::map<std::string, std::string> files{
-      {"hostname", fmt::format("{}\n", kHostName)},
-      {"hosts", "127.0.0.1 localhost\n::1 localhost ip6-localhost ip6-loopback\n"},
-      {"nsswitch.conf", name_sources()},
-      {"resolv.conf", "nameserver 127.0.0.1\n"}};
+bool is_hidden(const Path& path) { return path.string().starts_with("/run/"); }
+
+// Files of the machine, and what the program reads in their place.
+std::map<Path, std::string> substitutes() {
+  std::map<Path, std::string> files{
+      {"/etc/hostname", fmt::format("{}\n", kHostName)},
+      {"/etc/hosts", "127.0.0.1 localhost\n::1 localhost ip6-localhost ip6-loopback\n"},
+      {"/etc/nsswitch.conf", name_sources()},
+      {"/etc/resolv.conf", "nameserver 127.0.0.1\n"}};
   if (geteuid() == 0) return files;
   // For other users root's files seem to be nobody's inside, and ssh refuses to include such a one.
-  std::error_code ignored;
-  for (const Path& path : fs::directory_iterator("/etc/ssh/ssh_config.d", ignored)) {
-    if (std::ifstream file(path); file && is_regular_file(path, ignored)) {
-      files[path.lexically_relative("/etc")].assign(std::istreambuf_iterator(file), {});
-    }
+  for (const auto& [path, text] : included_ssh_settings()) {
+    if (!is_hidden(path)) files.emplace(path, text);
   }
   return files;
 }
 
-Path substitute_for(const std::string& name) { return "/run/lanternhouse-" + name; }
+Path substitute_for(const Path& file) {
+  return "/run/lanternhouse-" + file.relative_path().string();
+}
 
 // A daemon or the program may have put a link there, to be shown something else.
 FileDescriptor open_without_links(int folder, const Path& path) {
@@ -146,8 +148,6 @@ void empty_run_folder() {
   }
 }
 
-bool is_hidden(const Path& path) { return path.string().starts_with("/run/"); }
-
 // Returns where `path` leads, and notes each hidden link on the way with where that leads.
 Path follow_links(const Path& path, std::map<Path, Path>& links) {
   Path at;
@@ -178,8 +178,8 @@ PrivateMounts::PrivateMounts(SystemLoop& loop, const Enclosure& enclosure, std::
     is_folder[path] = is_directory(path);
   }
   const auto files = substitutes();
-  for (const auto& [name, text] : files) {
-    bindings_.push_back({&root_, substitute_for(name).relative_path(), "/etc/" + name});
+  for (const auto& [path, text] : files) {
+    bindings_.push_back({&root_, substitute_for(path).relative_path(), path});
   }
   enclosure.administer([&] {
     umask(022);
@@ -195,7 +195,7 @@ PrivateMounts::PrivateMounts(SystemLoop& loop, const Enclosure& enclosure, std::
       create_directories(link.parent_path(), ignored);
       create_symlink(target, link, ignored);
     }
-    for (const auto& [name, text] : files) make_file(substitute_for(name), text);
+    for (const auto& [path, text] : files) make_file(substitute_for(path), text);
     for (const Binding& binding : bindings_) {
       if (is_stale(binding)) bind(binding);
     }

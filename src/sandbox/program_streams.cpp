@@ -70,8 +70,9 @@ struct ProgramStreams::Request {
   bool is_tls(std::uint8_t type) const { return begins_record(start, type); }
   bool repeats(const Request& lost) const {
     if (meant != lost.meant || !lost.closed || began < *lost.closed) return false;
-    // TLS hides what is sent, so any new connection counts.
-    if (lost.is_tls(kData)) return is_first && is_tls(kHandshake);
+    // TLS hides what is sent, so any new connection counts, and on an old one the same size.
+    if (lost.is_tls(kData))
+      return is_first ? is_tls(kHandshake) : is_tls(kData) && size == lost.size;
     return size >= lost.size && text_of(start).starts_with(text_of(lost.start));
   }
 
@@ -233,7 +234,7 @@ class ProgramStreams::ProgramPipe final : public Pipe {
     // Plain bytes may come just before it, as they do in MySQL's protocol.
     said_hello_ = said_hello_ || text_of(bytes).find("\x16\x03") != std::string_view::npos;
     alert_ = copy_of(bytes.last(is_tls_ ? final_alert(bytes) : 0));
-    if (bytes.size() > alert_.size()) note_request(bytes);
+    if (bytes.size() > alert_.size()) note_request(bytes.first(bytes.size() - alert_.size()));
     taken_ += got.size;
     // If more follows an alert, it was data.
     needed_ = taken_ - alert_.size();

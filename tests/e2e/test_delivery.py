@@ -1007,17 +1007,7 @@ def test_a_later_request_does_not_make_up_for_lost_ones(lab, network, client, lo
     assert status_after_a_close(lab, network, client, lost, again) == 1
 
 
-@pytest.mark.parametrize(
-    "lost, again, pooled, status",
-    [
-        ([b"PUT a\n"], [b"PUT ", b"a\n"], False, IN_DOUBT),
-        ([b"PUT ", b"a\n"], [b"PUT a\n"], False, IN_DOUBT),
-        ([b"PUT a\n"], [b"PUT a\n"], True, IN_DOUBT),
-        ([b"PUT ", b"a\n"], [b"PUT ", b"b\n"], False, 1),
-    ],
-    ids=["split", "joined", "pooled", "other-body"],
-)
-def test_a_retry_is_known_by_its_bytes(lab, network, client, lost, again, pooled, status):
+def status_after_a_retry(lab, network, client, lost, again, pooled):
     def answer(stream):
         with stream.makefile("rb") as lines:
             for line in lines:
@@ -1044,8 +1034,34 @@ print(ask(pool or dial(), *{again}))
 """
     process = command(lab, client, "run", "--", sys.executable, "-c", script)
     output, errors = process.communicate(timeout=PATIENCE)
-    assert (output, process.returncode) == (b"b'!'\n", status)
-    assert (b"if it was a retry" in errors) == (status == IN_DOUBT)
+    assert output == b"b'!'\n"
+    assert (b"if it was a retry" in errors) == (process.returncode == IN_DOUBT)
+    return process.returncode
+
+
+@pytest.mark.parametrize(
+    "lost, again, pooled, status",
+    [
+        ([b"PUT a\n"], [b"PUT ", b"a\n"], False, IN_DOUBT),
+        ([b"PUT ", b"a\n"], [b"PUT a\n"], False, IN_DOUBT),
+        ([b"PUT a\n"], [b"PUT a\n"], True, IN_DOUBT),
+        ([b"PUT ", b"a\n"], [b"PUT ", b"b\n"], False, 1),
+        ([b"\x17\x03sealed\n"], [b"\x17\x03SEALED\n"], True, IN_DOUBT),
+        ([b"\x17\x03sealed\n"], [b"\x17\x03another\n"], True, 1),
+    ],
+    ids=["split", "joined", "pooled", "other-body", "tls-pooled", "tls-other-size"],
+)
+def test_a_retry_is_known_by_its_bytes(lab, network, client, lost, again, pooled, status):
+    assert status_after_a_retry(lab, network, client, lost, again, pooled) == status
+
+
+@known_issue
+def test_a_shorter_tls_retry_on_an_open_connection_is_a_doubt(lab, network, client):
+    """As HTTP/2's is, if that connection has compressed its headers before."""
+    lost, again = [b"\x17\x03sealed\n"], [b"\x17\x03less\n"]
+    status = status_after_a_retry(lab, network, client, lost, again, pooled=True)
+    with promised():
+        assert status == IN_DOUBT
 
 
 def test_a_services_end_does_not_hold_up_an_upload(lab, network, client):

@@ -6,7 +6,8 @@ from contextlib import suppress
 
 import pytest
 from harness import run
-from harness.enclosed import Talk, as_user, client_of, inside, needs_root, open_folder
+from harness.enclosed import Talk, as_user, client_of, inside, needs_root, open_folder, python
+from harness.known import known_issue, promised
 
 pytestmark = needs_root
 OWNER = 4001
@@ -132,6 +133,25 @@ def test_an_interactive_shell_exits_with_its_own_status(lab, owners_client, shel
     # Its jobs still get the terminal: these are their group, and the terminal's.
     job = "awk '{ exit $5 == $8 && $5 == $1 ? 7 : 1 }' /proc/self/stat; exit $?"
     assert after_a_shell(lab, owners_client, shell, job) == ("7", "hello")
+
+
+@known_issue
+def test_dash_exits_with_its_own_status_where_calls_are_already_intercepted(lab, owners_client):
+    manager = """
+        import ctypes, subprocess, sys
+        ALLOW, NOTIFY = 0x7FFF0000, 0x7FC00000
+        seccomp = ctypes.CDLL("libseccomp.so.2")
+        seccomp.seccomp_init.restype = ctypes.c_void_p
+        rules = ctypes.c_void_p(seccomp.seccomp_init(ALLOW))
+        seccomp.seccomp_rule_add(rules, NOTIFY, seccomp.seccomp_syscall_resolve_name(b"acct"), 0)
+        seccomp.seccomp_load(rules)
+        sys.exit(subprocess.call(sys.argv[1:]))
+    """
+    client, user = owners_client
+    status, line = after_a_shell(lab, (client, [*python(manager), *user]), "dash")
+    assert line == "hello" and status in ("0", "2")
+    with promised():
+        assert status == "0"
 
 
 @pytest.mark.parametrize("shell", ["dash", "bash --norc"])

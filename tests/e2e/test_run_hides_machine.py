@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 from harness import PATIENCE, echo, eventually
 from harness.enclosed import Talk, as_user, client_of, inside, needs_root, python
+from harness.known import known_issue, promised
 
 pytestmark = needs_root
 OWNER = 4001
@@ -125,6 +126,34 @@ def test_ssh_accepts_the_machines_settings(start):
     start.machine.shell("cd /etc; mkdir -p ssh/ssh_config.d; echo Port 2 > ssh/ssh_config.d/a.conf")
     look = "cd /etc/ssh/ssh_config.d; test -O a.conf && cat a.conf"
     assert start("--", *SHELL).ask(look) == "Port 2"
+
+
+def test_ssh_accepts_what_the_machines_settings_include_from_elsewhere(start):
+    start.machine.shell(
+        """cd /etc; mkdir -p ssh policies/real; ln -s real policies/now
+        echo 'Include first' > ssh/ssh_config
+        echo ' include = first "/etc/policies/now/*.config"' > ssh/first
+        echo Port 2 > policies/text; ln -s ../text policies/real/ssh.config"""
+    )
+    look = "cd /etc/policies/now; test -O /etc/ssh/first -a -O ssh.config && cat ssh.config"
+    assert start("--", *SHELL).ask(look) == "Port 2"
+
+
+def test_a_link_that_the_user_left_among_sshs_settings_shows_nothing_hidden(start):
+    start.machine.shell(
+        f"""cd /etc; mkdir -p ssh own; chown {OWNER} own; ln -s /etc/hostname own/link
+        echo 'Include /etc/own/*' > ssh/ssh_config"""
+    )
+    assert start("--", *SHELL).ask("cat /etc/own/link") == "localhost"
+
+
+@known_issue
+@pytest.mark.parametrize("start", ["user"], indirect=True)
+def test_ssh_accepts_a_file_of_roots_that_only_the_users_settings_include(start):
+    start.machine.shell("echo Port 2 > /etc/team.conf")
+    owner = start("--", *SHELL).ask("stat -c %u /etc/team.conf")
+    with promised():
+        assert int(owner) in (0, OWNER)
 
 
 def test_pam_can_tell_that_it_is_in_a_user_namespace(client):
