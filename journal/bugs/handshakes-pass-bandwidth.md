@@ -18,6 +18,7 @@ from answering within a dial's 4 s. Its users are anonymous, so any total is one
 [Counting both ways, on disk,](quota-passed-by-visitors.md) was to cure this too. It cures a visible relay's bill: each connection now counts against `--quota`. It cannot cure the rate.
 A count acts by refusing or delaying answers, and over seconds that is the total which was tried above. Charging answers to the cells' allowance refuses nobody, but then the same 1,200 greetings a second leave
 the guard's users no cells at all. What is missing is a way to tell a user's greeting from a stranger's, such as a price in work, and the greeting has no place for one yet.
+Work would only raise the price. By arithmetic, 10 kB/s is nine answers a second, and a user has a dial's 4 s to pay, so 36 cores pass that limit at any price. It was not built.
 
 **Cost.** None.
 

@@ -25,6 +25,7 @@ A backend that answers before its reset has usually been seen to read, and then 
 
 **Left.** It is still called a loss if the backend is on another machine, or behind `run --publish` on a Unix socket, whose close can say only "all read" or "not".
 From another machine, a close with bytes unread sends the same reset, so calling it a doubt would stop reporting that loss. A Unix socket passes a doubt on only by ending cleanly, which would hide the reset.
+A capture on loopback, with 4 and with 20,000 bytes, shows the same flags, acknowledgement and window in every packet of both cases.
 Each is an expected failure: `test_a_read_and_a_reset_are_no_loss_on_another_machine` and `test_a_read_and_a_reset_are_no_loss_behind_a_published_unix_socket`.
 
 **Test.** `test_delivery.py::test_run_is_in_doubt_if_a_service_reads_its_last_message_and_resets`, `SocketPipe.ReadingIsClaimedOnlyWhereItWasSeen`.
