@@ -10,7 +10,9 @@
 
 **What failed.** At first only one write went on, after 8 s and after each doubled wait. A model tester's backend that read only whole records then all but stopped.
 
-**Considered.** Confirming what was written less what is unread. `run --publish` takes all but the last byte from its socket before its program has read any, so that would be a false receipt.
+**Built, and removed.** Confirming what was written less what is unread. That cured `OpenQuestion.CanStayOpenBehindAWriterIfTheBackendReadsSeldom`.
+But `run --publish` takes all but the last byte from its socket before its program has read any. On real processes, a flush to a published server that never read then succeeded, three times of three.
+A host cannot tell such a port from any other, and a false receipt is worse than a late one.
 
 **Cost.** Each flush in mid-stream lets the backend's socket run dry, for up to 250 ms. Behind a steady writer, a flush can still take minutes if the backend reads seldom or is behind `run --publish`, and does not return if no progress shows within 32 s.
 

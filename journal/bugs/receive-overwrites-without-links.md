@@ -10,6 +10,7 @@
 
 **Cost.** On such a file system, a crash between the two steps leaves the empty file beside the whole `.incomplete-*`. Neither was printed or confirmed.
 
-**What stays.** Keys keep the lock. An empty key would stop every later start, and nothing but Lanternhouse makes files in `keys/`.
+**What stays.** Keys keep the lock. The empty file was tried for them: a `service key` that ran beside another read it and failed, in three runs of three. After a crash it would stop every later start, and nothing but Lanternhouse makes files in `keys/`.
+`test_failed_writes.py::test_with_no_links_a_new_key_replaces_no_file_of_another_program` is expected to fail.
 
 **Test.** `test_receive.py::test_with_no_links_a_file_that_another_program_makes_is_kept`.

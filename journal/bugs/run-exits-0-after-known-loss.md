@@ -8,7 +8,11 @@
 
 **Fix.** Both are doubts. The kernel does not say whether a program saw its reset, and the packaged unit already accepts 121.
 
-**What stays.** A close with `SO_LINGER` 0 wipes the kernel's counts, so what it dropped cannot be known, and to doubt every such close would doubt each program that gives up a download that way.
+**Aborts.** A close with `SO_LINGER` 0 wipes the kernel's counts, so what it dropped cannot be known, and to doubt every such close would doubt each program that gives up a download that way.
+But bytes wait in the program's socket when ours is full. So it is a doubt if over 4 KiB came since an answer last went into the open socket
+(`test_run_tells_of_bytes_that_its_programs_abort_dropped`). Doubting any unanswered byte was tried: a program that wrote `QUIT` and aborted then exited 121, though all was read.
+
+**What stays.** A short write that Nagle's rule or a cork holds back leaves no trace (`test_run_tells_of_a_corked_write_that_its_programs_abort_dropped`, expected to fail).
 And a proxy in front of a backend counts as the reader, since no host can see behind it.
 
 **Cost.** A program that notices a reset and tries again exits 121.

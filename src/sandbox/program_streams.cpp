@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kLongestAlertHold = 30s;
 constexpr std::size_t kMostCrossed = 256;
 constexpr std::size_t kMostCompared = 16 << 10;
+constexpr std::uint64_t kFitsAnyWindow = 4 << 10;
 constexpr Duration kNoticePatience = 5s;
 constexpr std::uint8_t kHandshake = 22;
 constexpr std::uint8_t kData = 23;
@@ -28,6 +29,8 @@ constexpr std::string_view kUnconfirmedEnd =
 constexpr std::string_view kMissedNotice =
     "the program closed a connection with an answer unread, and the kernel did not say whether it "
     "had sent everything";
+constexpr std::string_view kAbortAfterWrite =
+    "the program wrote and then closed with SO_LINGER 0, which drops whatever is not yet sent";
 
 constexpr std::string_view kToldLoss =
     "a connection was reset with bytes unconfirmed, while the program had it open. That is "
@@ -133,7 +136,9 @@ class ProgramStreams::ProgramPipe final : public Pipe {
   Transfer write(ByteSpan bytes) override {
     answered_ = taken_;
     is_tls_ |= said_hello_ && begins_record(bytes, kHandshake);
-    return is_deaf() ? Transfer{Transfer::kFailed} : socket_->write(bytes);
+    const Transfer put = is_deaf() ? Transfer{Transfer::kFailed} : socket_->write(bytes);
+    if (put.status == Transfer::kDone) outlived_ = taken_;
+    return put;
   }
   void when_readable(Task task) override {
     reader_ = std::move(task);
@@ -183,6 +188,9 @@ class ProgramStreams::ProgramPipe final : public Pipe {
     }
     if (data == Fate::kInDoubt) return doubt(kUnseenReading);
     if (was_reset() && !written_) return doubt(kMissedNotice);
+    // Our socket may have been full, so that more waited in the program's.
+    if (was_reset() && is_aborted_ && taken_ - outlived_ > kFitsAnyWindow)
+      return doubt(kAbortAfterWrite);
     if (confirmed_.up_to(doubtful_) != ReadState::kRead) return doubt(kUnreadAlert);
     // A service that never gets the end may throw away all that it has read.
     const bool end_is_missing = receiving_.is<receiving::Ending>() && wants_receipt() &&
@@ -190,9 +198,9 @@ class ProgramStreams::ProgramPipe final : public Pipe {
     return end_is_missing ? doubt(kUnconfirmedEnd) : Verdict{};
   }
 
-  // A program that closes with SO_LINGER 0 gives up what it has not sent, and so owes nothing more.
-  void take_notice(std::uint64_t written) {
-    written_ = written;
+  void take_notice(const ClosedSocket& closed) {
+    is_aborted_ = closed.is_wiped();
+    written_ = is_aborted_ ? 0 : closed.written;
     if (was_reset()) wake_soon();
   }
   // A receipt waits behind whatever a leftover process does not read.
@@ -310,6 +318,10 @@ class ProgramStreams::ProgramPipe final : public Pipe {
   // A backend that has closed answers an alert with a reset, which says nothing of earlier bytes.
   Confirmed before_alert_;
   std::optional<std::uint64_t> written_;
+  // It closed with SO_LINGER 0, which wipes that count.
+  bool is_aborted_ = false;
+  // How much had been taken when its socket was last known to be open.
+  std::uint64_t outlived_ = 0;
   // The program has begun a TLS handshake, and the service has joined in.
   bool said_hello_ = false;
   bool is_tls_ = false;
@@ -390,7 +402,7 @@ void ProgramStreams::take_notice(const ClosedSocket& closed) {
   const auto last = pipes_.upper_bound(key);
   // An older one with that key has had its own notice.
   if (first == last || !closed.written) return;
-  std::prev(last)->second->take_notice(given_up ? 0 : *closed.written);
+  std::prev(last)->second->take_notice(closed);
 }
 
 }  // namespace lh

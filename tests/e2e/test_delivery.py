@@ -801,7 +801,6 @@ def test_a_service_gets_all_that_precedes_a_programs_reset(lab, network, client,
     assert status_after_an_answer(lab, network, client, last, take_all_late, "abort()") == 0
 
 
-@known_issue
 def test_run_tells_of_bytes_that_its_programs_abort_dropped(lab, network, client):
     listener, target = narrow_listener(lab)
     script = f"""
@@ -822,8 +821,20 @@ print(sent)
         sent = int(process.stdout.readline())
         arrived = len(read_to_any_end(stream))
     status = process.wait(PATIENCE)
+    assert arrived == sent or status != 0
+
+
+@known_issue
+def test_run_tells_of_a_corked_write_that_its_programs_abort_dropped(lab, network, client):
+    def read_what_came(stream, _):
+        arrived.extend(read_to_any_end(stream))
+
+    arrived = bytearray()
+    ending = "stream.send(b'!', socket.MSG_MORE); abort()"
+    status = status_after_an_answer(lab, network, client, b"QUIT", read_what_came, ending)
+    assert arrived.startswith(b"QUIT")
     with promised():
-        assert arrived == sent or status != 0
+        assert status != 0
 
 
 def test_run_is_in_doubt_if_a_service_reads_its_last_message_and_resets(lab, network, client):

@@ -9,7 +9,7 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import eventually, run
+from harness import BINARY, eventually, known_issue, promised, run
 from harness.drops import through_fuse
 from test_client_lists import faulty_syncs
 from test_recovery import STRANGER, recovery, seen_by
@@ -156,6 +156,25 @@ def test_a_key_is_stored_on_a_file_system_with_no_links_and_no_flags_in_a_rename
         printed = set(pool.map(lambda _: run(*words, prefix=exfat).stdout, range(4)))
     assert printed == {run(*words).stdout}
     eventually(lambda: files_in(medium / "keys") == ["first.key", "tips.key"])
+
+
+@known_issue
+def test_with_no_links_a_new_key_replaces_no_file_of_another_program(lab):
+    state, trace = lab.folder("state"), lab.folder("trace") / "calls"
+    exfat = [*failing("renameat2", None, "error=EINVAL"), "--inject=linkat:error=EPERM"]
+    exfat += ["--inject=renameat:delay_enter=600s", "-o", trace]
+    trace.touch()
+    words = [*exfat, BINARY, "service", "key", "--state", state, "tips"]
+    with subprocess.Popen(words, stdout=subprocess.PIPE) as tracer:
+        try:
+            eventually(lambda: re.search(r"renameat\(.*tips.key", trace.read_text()), "the rename")
+            (state / "keys/tips.key").write_bytes(b"theirs")
+        finally:
+            # The rename then goes on.
+            tracer.kill()
+        tracer.stdout.read()
+    with promised():
+        assert (state / "keys/tips.key").read_bytes() == b"theirs"
 
 
 def test_a_key_is_stored_where_a_folder_cannot_be_synced(lab):
