@@ -2,12 +2,22 @@
 
 **Found by** a model tester.
 
-**How it showed.** Behind a guard with `--bandwidth 1MB/s`, six downloads got 6 to 24 kB/s in all beside 300 unpaid introductions a second. They are owed 125.
+**How it showed.** Behind a guard with `--bandwidth 1MB/s`, six downloads got 6 to 24 kB/s in all beside 300 unpaid introductions a second. Bulk is owed 125, with its headers.
 
-**Cause.** Bulk's eighth was worked out anew for each tick of 4 ms. Under about 2 MB/s a tick has fewer than eight cells, so it was nothing.
+**Cause.** There were two.
 
-**Fix.** The count goes on from tick to tick.
+- Bulk's eighth was worked out anew for each tick of 4 ms. Under about 2 MB/s a tick has fewer than eight cells, so it was nothing.
+- That eighth went to whichever link was next in line, and one that had no bulk spent it on quiet cells. We counted 5% of bulk in one run.
 
-**Not traced.** Afterwards another model tester measured 51, 66 and 138 kB/s, the first on shared cores. In the finder's run with relays at 150 to 500 kB/s, before the fix, 19 streams stood for up to 170 s with no reset. That was not run again.
+**Fix.** The count goes on from tick to tick, and only links that have bulk take turns at its share.
 
-**Test.** `LinksTest.BulkHasItsShareBesideACrowdUnderALowLimit`.
+| The downloads' kB/s | Runs |
+|---|---|
+| With the first fix | 32 to 161 |
+| With both | 91, 103, 106, 106, 111, 135 |
+
+They share the eighth with the host's circuits to its points, which a flood makes bulk too.
+
+**Cost.** Visits through such a relay get no more than their seven eighths.
+
+**Tests.** `LinksTest.BulkHasItsShareBesideACrowdUnderALowLimit` and `LinksTest.LinksThatHaveNoBulkDoNotTakeItsShare`.

@@ -50,6 +50,7 @@ class Link final : public Flight::Member, public std::enable_shared_from_this<Li
   enum class Order : std::uint8_t { kQuietFirst, kQuietOnly, kBulkFirst };
   std::size_t write(std::size_t most, Order order);
   bool has_cells() const;
+  bool has_bulk() const { return !bulk_.empty() && has_cells(); }
   bool backed_up() const;
 
   // Something that holds memory, and how to be rid of it.
@@ -149,6 +150,8 @@ class Link final : public Flight::Member, public std::enable_shared_from_this<Li
   bool to_relay_ = false;
   std::uint64_t number_ = 0;
   std::optional<std::pair<std::size_t, std::size_t>> origin_;
+  // The last of Links' turns for bulk that it had.
+  std::uint64_t bulk_turn_ = 0;
 
   std::unique_ptr<LinkHandshake> handshake_;
   std::unique_ptr<FrameStream> stream_;

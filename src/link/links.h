@@ -174,6 +174,7 @@ class Links {
   // They keep to no limit: one that strangers could use up would shut a guard's users out.
   void count_handshake(std::size_t bytes) { traffic_.sent += bytes; }
   std::size_t write_round(std::size_t most, std::size_t each, Link::Order order);
+  std::size_t write_bulk(std::size_t most);
   static MutableBytes scratch();
 
   // links_memory.cpp: the budget, which all links share.
@@ -239,6 +240,7 @@ class Links {
   std::optional<Allowance<>> allowance_ = allowance_for(options_.bandwidth);
   // Counts across ticks, which have fewer than eight cells under a low limit.
   std::size_t turn_of_eight_ = 0;
+  std::uint64_t bulk_turns_ = 0;
   Timer pace_{loop_};
   Timer tidy_{loop_};
   Timer watch_{loop_};

@@ -62,6 +62,22 @@ std::size_t Links::write_round(std::size_t most, std::size_t each, Link::Order o
   return sent;
 }
 
+// Those that have waited longest go first. They keep their places in line, or the links that are
+// passed over would lose their turns for quiet cells.
+std::size_t Links::write_bulk(std::size_t most) {
+  std::vector<std::shared_ptr<Link>> waiting;
+  std::ranges::copy_if(line_, std::back_inserter(waiting), &Link::has_bulk);
+  std::ranges::stable_sort(waiting, {}, &Link::bulk_turn_);
+  std::size_t sent = 0;
+  for (const auto& link : waiting) {
+    if (sent == most) break;
+    const std::size_t fair = std::clamp(most / waiting.size(), kLimitedCellsPerTurn, kBatchCells);
+    link->bulk_turn_ = ++bulk_turns_;
+    sent += link->write(std::min(fair, most - sent), Link::Order::kBulkFirst);
+  }
+  return sent;
+}
+
 std::optional<Allowance<>> Links::allowance_for(std::uint64_t bandwidth) {
   if (bandwidth == 0) return std::nullopt;
   const Duration each = Duration(1s) * FrameStream::frame_size(1) / bandwidth + 1ns;
@@ -80,14 +96,16 @@ void Links::flush() {
     // that is never empty would keep the others from even answering a ping.
     const std::size_t quiet_share = most - (turn_of_eight_ + most) / 8;
     std::size_t sent = 0;
-    for (std::size_t before = SIZE_MAX; std::exchange(before, sent) != sent;) {
-      sent += write_round(quiet_share - sent, kLimitedCellsPerTurn, Link::Order::kQuietOnly);
-    }
-    while (sent < most && !line_.empty()) {
-      const std::size_t fair = (most - sent) / line_.size();
-      sent += write_round(most - sent, std::clamp(fair, kLimitedCellsPerTurn, kBatchCells),
-                          Link::Order::kBulkFirst);
-    }
+    const auto fill = [&](std::size_t share, const auto& write) {
+      for (std::size_t before = SIZE_MAX; sent < share && std::exchange(before, sent) != sent;)
+        sent += write(share - sent);
+    };
+    const auto quiet = [this](std::size_t room) {
+      return write_round(room, kLimitedCellsPerTurn, Link::Order::kQuietOnly);
+    };
+    fill(quiet_share, quiet);
+    fill(most, std::bind_front(&Links::write_bulk, this));
+    fill(most, quiet);
     turn_of_eight_ = (turn_of_eight_ + sent) % 8;
     allowance_->spend(turn_began_, sent);
     wait = std::max(kTick, allowance_->wait(turn_began_));

@@ -351,16 +351,33 @@ struct Crowd {
   std::size_t replies = 0;
 };
 
-TEST_F(LinksTest, BulkHasItsShareBesideACrowdUnderALowLimit) {
-  Echo echo(loop_, {.bandwidth = 150'000});
-  Caller bulk(client_, echo.peer);
+// What a transfer gets while a crowd, spread over that many links, gets 220 replies.
+std::size_t bulk_beside_crowd(SystemLoop& loop, std::size_t link_count) {
+  Echo echo(loop, {.bandwidth = 150'000});
+  std::list<Links> clients;
+  while (clients.size() < link_count) clients.emplace_back(loop, Links::Options{});
+  Caller bulk(clients.front(), echo.peer);
   for (int i = 0; i < 300; ++i) bulk.send(noise_of(1000));
-  ASSERT_TRUE(run_until(loop_, [&] { return bulk.received.size() > 100; }));
-  const Crowd crowd(client_, echo.peer, 100);
-  ASSERT_TRUE(run_until(loop_, [&] { return crowd.replies > 20; }));
+  EXPECT_TRUE(run_until(loop, [&] { return bulk.received.size() > 100; }));
+  std::list<Crowd> crowds;
+  for (Links& client : clients) crowds.emplace_back(client, echo.peer, 100 / link_count);
+  const auto replies = [&] {
+    std::size_t sum = 0;
+    for (const Crowd& crowd : crowds) sum += crowd.replies;
+    return sum;
+  };
+  EXPECT_TRUE(run_until(loop, [&] { return replies() > 20; }));
   const std::size_t before = bulk.received.size();
-  ASSERT_TRUE(run_until(loop_, [&] { return crowd.replies > 240; }));
-  EXPECT_GE(bulk.received.size() - before, 25U);
+  EXPECT_TRUE(run_until(loop, [&] { return replies() > 240; }));
+  return bulk.received.size() - before;
+}
+
+TEST_F(LinksTest, BulkHasItsShareBesideACrowdUnderALowLimit) {
+  EXPECT_GE(bulk_beside_crowd(loop_, 1), 25U);
+}
+
+TEST_F(LinksTest, LinksThatHaveNoBulkDoNotTakeItsShare) {
+  EXPECT_GE(bulk_beside_crowd(loop_, 5), 25U);
 }
 
 TEST_F(LinksTest, AQuietChannelWaitsOnceBehindACrowdAndNotOnceForEachCell) {

@@ -1,6 +1,7 @@
 // Circuits that break or fall silent.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "world.h"
 
@@ -88,6 +89,18 @@ TEST(Resume, OldCircuitServesUntilANewOneWins) {
   // It learns from a false alarm.
   EXPECT_EQ(world.asks.size(), 1U);
   EXPECT_EQ(world.recoveries, 1);
+}
+
+// A known issue: the promise is expected to fail.
+TEST(Resume, AQueueCanPassForABrokenPath) {
+  World world;
+  world.reachable = false;
+  Talk& talk = world.open();
+  world.clock.advance(1s);
+  world.circuit->freeze();
+  talk.visitor.write(10);
+  world.clock.advance(1200ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(world.asks, IsEmpty()), "asks");
 }
 
 TEST(Resume, AHostAnswersLateOnlyForAWhileAfterAStallThatPassed) {
