@@ -131,6 +131,7 @@ and what went wrong. Today's figures are under `docs/`.
 | [simulation](simulation.md) | The whole network from a seed: where to cut, many threads, causes, and how true it is |
 | [code-reading](code-reading.md) | Model-written readings of the code, against the protocol and the libraries' manuals |
 | [second-reading](second-reading.md) | Pins, forks, handshakes, `run` and the replaced fault tests, read by one who wrote none of them |
+| [loosened-tests](loosened-tests.md) | Tests, checkers and promises that were changed, and whether each is as strict |
 | [planted-faults](planted-faults.md) | Forty slips chosen without reading the tests, and the eleven that survived |
 | [outside-check](outside-check.md) | Every promise, judged from a record of real daemons under faults |
 | [soak](soak.md) | An hour of churn, and what kept growing |

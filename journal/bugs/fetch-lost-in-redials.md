@@ -11,4 +11,5 @@ Condemning only a stem that is some seconds old should spare the network those. 
 
 **To try.** A guard could refuse at once a vanguard to which its dial is late, so that the client turns to one that it has a link to.
 
-**Test.** `test_past_capacity.py::test_a_fetch_outlasts_the_redials_after_a_restart_of_all_relays` is expected to fail.
+**Test.** `test_past_capacity.py::test_a_fetch_outlasts_the_redials_after_a_restart_of_all_relays` is expected to fail, at 700 packets a second.
+Its first case, at 1,000, now passes on all of 24 seeds, and is a plain test.

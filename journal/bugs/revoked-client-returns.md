@@ -14,7 +14,6 @@ A run that had once lived beside the one that it replaced passed for a clone eve
 
 **Cost.** A host that is given up, or restored into a new folder, must be forgotten once on each of the others.
 
-**What is left.** A silent host's entry stays in the descriptor for 10 minutes, and only the running process knows that it was given up. So a restart in that time learns the host again, and `revoke` waits for it until it is forgotten once more.
-It is a known issue: `RevocationLimits.ARestartCanBringBackAForgottenHost`.
+**Later.** A restart brought back a host that had been given up. That [is fixed](forgotten-host-returns.md).
 
 **Test.** `test_revocations.py::test_revoke_fails_until_a_host_that_it_once_met_has_confirmed`, `MembershipTest.AHostThatIsLongGoneIsUnconfirmedUntilItIsForgotten` and `.KnocksCarryMoreRevocationsThanFitInOne`.

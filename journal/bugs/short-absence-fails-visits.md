@@ -18,3 +18,4 @@ The guard could tell a paused process from a dead machine, by TCP's acknowledgem
 **Left.** A host whose circuits all *break*, and which returns after 8 s, still fails those visits. It looks like one that was killed.
 
 **Tests.** `PausedHost.*`. Three tests of `VisitTest` and two rows of `Verdict.Table` now expect the longer wait.
+The lost promise of 8 s is a known issue: `PausedHost.CanKeepAVisitWaitingForOverEightSeconds`.

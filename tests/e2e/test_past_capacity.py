@@ -186,15 +186,25 @@ def test_a_network_short_of_packets_recovers_from_a_restart_of_its_relays(tmp_pa
     assert report["goals"] and all(goal["met"] for goal in report["goals"]), report["goals"]
 
 
-@known_issue
-def test_a_fetch_outlasts_the_redials_after_a_restart_of_all_relays(tmp_path):
+def fetches_across_a_restart(tmp_path, packets):
     scenario = (ROOT / "scenarios/restart-small.toml").read_text().partition("goals")[0]
     scenario = scenario.replace("duration_s = 70", "duration_s = 40")
-    scenario = scenario.replace("packets = 1800", "packets = 700")
+    scenario = scenario.replace("packets = 1800", f"packets = {packets}")
     fetches = '{ kind = "fetches", rate = 2, count = 3 }'
     report = simulate(tmp_path, scenario.replace("traffic = [", f"traffic = [{fetches}, "))
     owed = report["promises"]["fetchable"]
     assert owed["checked"] > 0, owed
+    return owed
+
+
+def test_a_fetch_outlasts_the_redials_at_1000_packets_a_second(tmp_path):
+    owed = fetches_across_a_restart(tmp_path, 1000)
+    assert owed["broken"] == 0, owed
+
+
+@known_issue
+def test_a_fetch_outlasts_the_redials_after_a_restart_of_all_relays(tmp_path):
+    owed = fetches_across_a_restart(tmp_path, 700)
     with promised():
         assert owed["broken"] == 0, owed
 

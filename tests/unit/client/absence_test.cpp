@@ -50,6 +50,14 @@ TEST_F(PausedHost, CanFailAVisitIfItsCircuitsBreak) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(served), "served");
 }
 
+// A known issue: the promise is expected to fail.
+TEST_F(PausedHost, CanKeepAVisitWaitingForOverEightSeconds) {
+  run();
+  ASSERT_EQ(fault(), Fault::kTimeout);
+  const bool told_in_time = took <= 8s;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(told_in_time), "told_in_time");
+}
+
 TEST(Visit, OneWhoseRequestHasLeftIsNotGivenUpForRefusals) {
   using Fate = MockNetwork::Fate;
   MockNetwork network;

@@ -403,7 +403,7 @@ TEST_F(VisitTest, AHostThatOnePointStillHoldsIsNeitherOfflineNorBusy) {
 }
 
 TEST(Visit, AnUnheardHostIsWaitedForAndOnASlowLineForLonger) {
-  for (const auto& [slack, back] : {std::pair(1.75, 7s), std::pair(kOnASlowLine, 19s)}) {
+  for (const auto& [slack, back] : {std::pair(1.75, 14s), std::pair(kOnASlowLine, 19s)}) {
     MockNetwork network;
     network.slack = slack;
     network.fate = [](int, int) { return Fate::kUnheard; };

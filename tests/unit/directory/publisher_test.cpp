@@ -128,6 +128,19 @@ TEST(Publisher, DoesNotPauseForItsOwnTwins) {
   }
 }
 
+TEST(Publisher, ARoundOfAuditsAsksEverySeatOnce) {
+  Scene scene;
+  scene.published();
+  std::vector<World::Node> asked;
+  scene.fate = [&](const World::Message& message) {
+    if (message.kind == Kind::kAudit) asked.push_back(message.to);
+    return World::Fate{};
+  };
+  for (int seat = 0; seat < 7; ++seat) scene.publisher()->audit_one();
+  scene.run(1s);
+  EXPECT_TRUE(std::ranges::is_permutation(asked, scene.seats()));
+}
+
 TEST(Publisher, AsksNoSpareWhetherThereIsARivalWhileTheSeatsWork) {
   Scene scene;
   const auto seats = scene.seats();
