@@ -409,6 +409,7 @@ void Origin::note_links_cut() {
 }
 
 void Origin::reconnect() {
+  on_returned();
   last_tick_ = loop_.now();
   for (const Colour colour : kColours) guards_.retry_now(colour);
   for (StemPool& pool : stems_) pool.review(true);
@@ -453,10 +454,12 @@ void Origin::hurry(Colour colour) {
 }
 
 void Origin::check_ready() {
+  const bool had_colour = std::ranges::any_of(colours_ready_, std::identity());
   for (const Colour colour : kColours) {
     const bool ready = !trouble(colour);
     if (!std::exchange(of_colour(colours_ready_, colour), ready) && ready) on_colour_ready(colour);
   }
+  if (!had_colour && std::ranges::any_of(colours_ready_, std::identity())) on_returned();
   const bool ready = !trouble();
   if (!std::exchange(ready_, ready) && ready) on_ready();
 }

@@ -99,6 +99,9 @@ class Origin {
   // Trouble has ended: at the start, after an outage, or after waking from sleep.
   Callback<> on_ready;
   Callback<Colour> on_colour_ready;
+  // It has woken, changed networks, or got a colour after having none. What began earlier may
+  // still fail because of that absence.
+  Callback<> on_returned;
   // A guard has answered. The time covers every queue in this node and at its guard.
   Callback<Colour, Duration> on_guard_timed;
   // A second hop has answered, that much later than first hops do.

@@ -41,6 +41,7 @@ class Client {
 
   // Once, when it can first take a visit.
   Callback<> on_ready;
+  Callback<> on_sleep;
 
   std::unique_ptr<Call> connect(Destination destination);
   std::unique_ptr<Fetch> fetch(const ServiceKey& service);
@@ -49,7 +50,10 @@ class Client {
   void set_names(KnownNames names) { names_ = std::move(names); }
   const KnownNames& names() const { return names_; }
   // While it is, every new call fails at once.
-  void set_asleep(bool asleep) { switchboard_.set_asleep(asleep); }
+  void set_asleep(bool asleep) {
+    switchboard_.set_asleep(asleep);
+    if (asleep) on_sleep();
+  }
   OpenFiles& files() { return files_; }
   AddressNumbers& address_numbers() { return address_numbers_; }
   // For a proxy that is open to every user.

@@ -80,6 +80,9 @@ void answer_own_names(ControlServer& control, NameStore& store) {
 KnownNames::Wait wait_for_list(Origin& origin, ListFollower& lists, const NameParts& name) {
   if (!lists.is_unchecked(name.back())) return nullptr;
   return [&, label = name.back()](const KnownNames::Settled& settled) {
+    if (origin.is_asleep()) {
+      return origin.loop().defer([settled] { settled(Failure{Fault::kAsleep}); });
+    }
     lists.after_next_try(label, [&, label, settled] {
       if (!lists.is_unchecked(label)) return settled(std::nullopt);
       if (origin.is_asleep()) return settled(Failure{Fault::kAsleep});
@@ -95,6 +98,8 @@ KnownNames::Wait wait_for_list(Origin& origin, ListFollower& lists, const NamePa
 void answer_names(ControlServer& control, Client& client, NameStore& store, ListFollower& lists) {
   client.set_names({std::bind_front(&NameStore::resolve, &store),
                     std::bind_front(wait_for_list, std::ref(client.origin()), std::ref(lists))});
+  client.on_sleep = [&] { lists.end_all_waits(); };
+  client.origin().on_returned = [&] { lists.restart_checks(); };
   const auto on_resolve = [](const ServiceKey& service, const Json& /*request*/,
                              const Reply& reply) {
     reply.send({{"address", format_address(service)}});

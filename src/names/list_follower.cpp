@@ -80,6 +80,19 @@ void ListFollower::after_next_try(const std::string& label, Task done) {
   unchecked_.at(label).push_back(std::move(done));
 }
 
+void ListFollower::end_all_waits() {
+  for (const auto& [label, waiting] : unchecked_) end_waits(label, false);
+}
+
+void ListFollower::restart_checks() {
+  for (Fetch& fetch : fetches_) fetch.must_restart = is_unchecked(fetch.label);
+  restart_.start(0s, [this] {
+    for (auto fetch = fetches_.begin(); fetch != fetches_.end(); ++fetch) {
+      if (std::exchange(fetch->must_restart, false)) download(fetch);
+    }
+  });
+}
+
 void ListFollower::end_waits(const std::string& label, bool is_checked) {
   if (!is_unchecked(label)) return;
   const std::vector<Task> waiting = std::exchange(unchecked_.at(label), {});
@@ -95,12 +108,18 @@ std::optional<ListFailure> ListFollower::failure(const std::string& label) const
 ListFollower::Fetch& ListFollower::start(const std::string& label, const ServiceKey& publisher,
                                          Reason reason) {
   const auto fetch = fetches_.insert(fetches_.end(), {label, publisher, reason});
-  fetch->download = download_(publisher, [this, fetch](const auto& result) {
+  download(fetch);
+  return *fetch;
+}
+
+void ListFollower::download(std::list<Fetch>::iterator fetch) {
+  fetch->download = download_(fetch->publisher, [this, fetch](auto result) {
+    if (auto* failure = std::get_if<ListFailure>(&result))
+      failure->is_cut_off |= fetch->must_restart;
     const Fetch ended = std::move(*fetch);
     fetches_.erase(fetch);
     finish(ended, result);
   });
-  return *fetch;
 }
 
 void ListFollower::finish(const Fetch& fetch, const std::variant<Bytes, ListFailure>& result) {

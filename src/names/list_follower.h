@@ -42,6 +42,10 @@ class ListFollower {
   bool is_unchecked(const std::string& label) const { return unchecked_.contains(label); }
   // For such a list. `done` is called when the next try ends, or the list is dropped.
   void after_next_try(const std::string& label, Task done);
+  // Calls every such `done` now.
+  void end_all_waits();
+  // The client was away, so tries of such lists that are under way prove nothing. They begin again.
+  void restart_checks();
 
   // Of that list's last fetch.
   std::optional<ListFailure> failure(const std::string& label) const;
@@ -56,6 +60,7 @@ class ListFollower {
     std::shared_ptr<void> download;
     // Another has stored a list meanwhile, so an older one is no sign of a rollback.
     bool overtaken = false;
+    bool must_restart = false;
     std::shared_ptr<bool> called_off = std::make_shared<bool>();
   };
   struct Schedule {
@@ -67,6 +72,7 @@ class ListFollower {
   };
 
   Fetch& start(const std::string& label, const ServiceKey& publisher, Reason reason);
+  void download(std::list<Fetch>::iterator fetch);
   // Whether one was under way.
   bool cancel_follow(const std::string& label);
   void finish(const Fetch& fetch, const std::variant<Bytes, ListFailure>& result);
@@ -83,6 +89,7 @@ class ListFollower {
   std::map<std::string, Schedule> schedules_;
   std::map<std::string, std::vector<Task>> unchecked_;
   std::list<Fetch> fetches_;
+  Timer restart_{scheduler_};
 };
 
 }  // namespace lh

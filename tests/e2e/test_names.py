@@ -5,6 +5,7 @@ import socket
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import contextmanager
 from types import SimpleNamespace
 
 import pytest
@@ -176,6 +177,53 @@ def test_a_client_that_starts_does_not_go_to_an_address_withdrawn_meanwhile(lab,
         pages = [pool.submit(way) for way in ways_in(client, tips, port)]
         wait(pages, timeout=1)
     assert [page.result().split()[-1] for page in pages] == ["new"] * 5
+
+
+@contextmanager
+def during_first_fetch(lab, network, sites):
+    """A client that has stored a list with the old address, and waits for one with the new."""
+    client = lab.client(network)
+    sites.served[LIST] = signed(lab, sites, tips=sites.old)
+    assert "error" not in name(client, "follow", "paper", sites.paper)
+    client.stop()
+    sites.served[LIST] = signed(lab, sites, tips=sites.new)
+    with sites.served.held:
+        sites.served.asked.clear()
+        client.start()
+        assert sites.served.asked.wait(PATIENCE)
+        sites.served.asked.clear()
+        yield client
+
+
+def test_sleep_answers_visits_that_wait_for_a_list(lab, network, sites):
+    with during_first_fetch(lab, network, sites) as client:
+
+        def visit():
+            stream = socket.create_connection(("127.0.0.1", client.http_port), PATIENCE)
+            lab.enter_context(stream).sendall(b"GET http://tips.paper.lantern/ HTTP/1.0\r\n\r\n")
+            return stream
+
+        early = visit()
+        run("sleep", "--state", client.state)
+        assert b"asleep" in read_all(early) and b"asleep" in read_all(visit())
+
+
+def test_a_first_fetch_that_a_sleep_interrupts_begins_again(lab, network, sites):
+    with during_first_fetch(lab, network, sites) as client:
+        for verb in ("sleep", "wake"):
+            run(verb, "--state", client.state)
+        assert sites.served.asked.wait(PATIENCE)
+    assert client.get("tips.paper.lantern") == b"new"
+
+
+@known_issue
+def test_a_lookup_under_run_waits_for_a_slow_list(lab, network, sites):
+    with ThreadPoolExecutor(1) as pool, during_first_fetch(lab, network, sites) as client:
+        words = ["run", "--state", client.state, "getent", "ahostsv4", "tips.paper.lantern"]
+        lookup = pool.submit(run, *words, status=None)
+        wait([lookup], timeout=25)
+    with promised():
+        assert lookup.result().returncode == 0
 
 
 @known_issue
