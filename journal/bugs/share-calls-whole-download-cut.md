@@ -6,8 +6,10 @@
 
 **Cause.** The HTTP proxy reset a stream 2 s after its response, and the host's end was still waiting behind other streams.
 
-**Fix.** It waits a minute, as any stream does for a path, and the stream counts as an open file meanwhile.
+**Fix.** It waits a minute, as any stream does for a path.
 
-**Rejected.** With no limit, a server that never closes would use up the client's files by plain browsing.
+**What failed.** At first the stream counted as an open file meanwhile. A model tester's server that never closed then made a client with 1,024 files `client_full`. Such a server can still do that by answered uploads, which have no limit.
+
+**Rejected.** With no limit, a server that never closes would keep a stream for every request.
 
 **Test.** `HttpEnding.AServicesEndMayComeLateButNotNever`.

@@ -167,12 +167,12 @@ void HttpExchange::await_delivery() {
   }
 }
 
-// The stream goes on counting as a file, which bounds those that a service leaves open. A service
-// may read a body for any time after its answer.
+// Something must bound the streams that a service leaves open. It may read a body for any time
+// after its answer, so such a stream goes on counting as a file. Any other has nothing left to do.
 void HttpExchange::give_back() {
-  hold(application_->give_up_file());
   if (has_body_) {
     timer_->stop();
+    hold(application_->give_up_file());
   } else {
     timer_->start(kLatestEnd, [this] { on_reset_(); });
   }

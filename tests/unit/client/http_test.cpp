@@ -201,6 +201,8 @@ TEST_F(HttpEnding, AnAnsweredUploadHasNoTimeLimitAndCountsAsAFile) {
 TEST_F(HttpEnding, AServicesEndMayComeLateButNotNever) {
   send(head("GET", kKeepAlive));
   answer(200);
+  kept.reset();
+  EXPECT_EQ(file.use_count(), 1);
   clock.advance(50s);
   EXPECT_FALSE(was_reset);
   clock.advance(20s);
