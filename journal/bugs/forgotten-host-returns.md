@@ -6,6 +6,6 @@
 
 **Cause.** The descriptor still listed that run, and only memory said that it was given up.
 
-**Fix.** The record stores such runs, until they are heard again.
+**Fix.** The record stores such runs, until they are heard again. `revoke` waits for that write: at first it did not, and a model tester's kill lost it.
 
 **Test.** `RevocationLimits.ARestartBringsBackAForgottenHostOnlyIfThatIsHeard`.

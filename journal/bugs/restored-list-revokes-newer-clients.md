@@ -8,6 +8,6 @@
 
 **Fix.** Only an edit is a word, and an edited file has no checksum. Any other file revokes nobody, and the log says how many clients it lacks. `revoke` now stores its record before the list, so a crash between them loses nothing.
 
-**Left.** A backup of a file that a person had edited still passes for an edit.
+**Left.** A backup of a file that a person had edited still passes for an edit, which a model tester then showed. Untried: write the checksum back once an edit is applied. That would drop the editor's comments.
 
 **Test.** `test_a_list_from_a_backup_revokes_nobody_who_was_allowed_since`.

@@ -270,8 +270,10 @@ void HostControl::revoke(const Json& request, const Reply& reply) {
       return reply.fail("failed",
                         "the client was allowed again meanwhile, here or on another host");
     const Json outcome = revocation_outcome(client, reach);
-    if (!outcome.contains("error")) clients->finish(client);
-    reply.send(outcome);
+    if (outcome.contains("error")) return reply.send(outcome);
+    // The revocation holds whatever becomes of this last write.
+    reply.otherwise(outcome);
+    clients->finish(client, [=](const auto& /*failure*/) { reply.send(outcome); });
   };
   *key = keeper.lock()->revoke(client, once_stored(reply, [=, this] {
                                  // For a service that ends before it has heard from the others.

@@ -166,9 +166,10 @@ DhPublic ClientKeeper::revoke(const std::string& client, const DiskDone& done) {
   return *key;
 }
 
-void ClientKeeper::finish(const std::string& client) {
+void ClientKeeper::finish(const std::string& client, const DiskDone& done) {
   record_->finish(client);
   store();
+  when_stored(done);
 }
 
 bool ClientKeeper::settled() const {

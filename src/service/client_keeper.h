@@ -21,7 +21,8 @@ class ClientKeeper {
   void allow(const std::string& client, const DhPublic& key, const DiskDone& done);
   // It returns the key, and can be repeated until `finish`, even after a restart.
   DhPublic revoke(const std::string& client, const DiskDone& done);
-  void finish(const std::string& client);
+  // `done` also waits for the hosts that were given up to be stored.
+  void finish(const std::string& client, const DiskDone& done);
   // Someone else has changed the record.
   void review();
 

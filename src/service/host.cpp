@@ -365,7 +365,7 @@ void Host::revoke(const std::string& name, const std::string& client, const Disk
   // It calls nothing once it is gone.
   ClientKeeper& clients = *entry(name).clients;
   clients.revoke(client, [&clients, client, done](const auto& failure) {
-    if (!failure) clients.finish(client);
+    if (!failure) clients.finish(client, [](const auto& /*failure*/) {});
     done(failure);
   });
 }

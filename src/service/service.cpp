@@ -113,10 +113,11 @@ bool Service::has_descriptor() const {
   return membership_.may_publish() && !points_.listed().empty();
 }
 
-// Its visitors would take it for one whose keys have run out, if no later period listed it.
+// Its visitors would take it for one whose keys have run out, if no later period listed it. One
+// that was replaced does not know who may read the descriptor now.
 bool Service::drains_alone() const {
   return stopping_ && !shut_ && sessions_.has_streams() && membership_.is_last() &&
-         origin_.roster().has_fixes();
+         origin_.roster().has_fixes() && !is_disk_held(origin_.loop());
 }
 
 Publisher::Options Service::publishing() {

@@ -8,7 +8,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import Host, echo, eventually, read_exactly, run
+from harness import Host, echo, eventually, known_issue, promised, read_exactly, run
 from harness.replicas import Origin, Replicas, service_of, serving, visit
 from harness.valves import Valve
 from test_guide_developer import Control, empty_host
@@ -217,7 +217,7 @@ def pair(site):
     return first, second
 
 
-def test_a_list_from_a_backup_revokes_nobody_who_was_allowed_since(lab, site, client, pair):
+def restore_list_from_before_bob(lab, site, client, pair, prefix=b""):
     first, second = pair
     file = second.state / "keys/default.clients"
     for name, state in ("alice", lab.folder("alice")), ("bob", client.state):
@@ -225,13 +225,24 @@ def test_a_list_from_a_backup_revokes_nobody_who_was_allowed_since(lab, site, cl
         for host in pair:
             change(host, "allow", name, key_of(site, state))
     second.stop()
-    file.write_bytes(backup)
+    file.write_bytes(prefix + backup)
     second.start()
     eventually(lambda: service_of(second)["standing_by"])
     # Once this is confirmed, the first host has all the second's revocations.
     eventually(lambda: change(second, "revoke", "alice", status=None).returncode == 0)
-    assert service_of(first).get("clients") == ["bob"]
-    assert "lacks 1 of its clients" in second.log.read_text()
+    return service_of(first).get("clients")
+
+
+def test_a_list_from_a_backup_revokes_nobody_who_was_allowed_since(lab, site, client, pair):
+    assert restore_list_from_before_bob(lab, site, client, pair) == ["bob"]
+    assert "lacks 1 of its clients" in pair[1].log.read_text()
+
+
+@known_issue
+def test_a_backup_of_an_edited_list_revokes_nobody(lab, site, client, pair):
+    left = restore_list_from_before_bob(lab, site, client, pair, prefix=b"# ")
+    with promised():
+        assert left == ["bob"]
 
 
 def test_a_host_restored_from_its_keys_still_waits_for_its_standby(site, client, pair):
@@ -281,3 +292,17 @@ def test_revoke_outlasts_the_lease_of_a_replaced_process_that_has_paused(lab, si
         stream.settimeout(90)
         stream.recv(1)
     assert not site.origins["a"].paths.total()
+
+
+def test_a_replaced_process_makes_no_private_service_public_again(lab, network, site, client):
+    old = site.start("a", "--drain", "120s")
+    lab.enter_context(client.connect(old.address, 80)).sendall(b"G")
+    new = site.replace(old, "b", "--private")
+    in_place(new)
+    run("publish", "--state", new.state)
+    new.kill()
+    # Time for the old one to miss its successor, and publish.
+    time.sleep(20)
+    error = lab.client(network).ask("check", site.address).get("error")
+    old.kill()
+    assert error == "key_missing"
