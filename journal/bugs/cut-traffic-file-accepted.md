@@ -6,6 +6,8 @@
 
 **Cause.** Any prefix of the file after its heading was a valid file.
 
-**Fix.** Format 2 ends in the line `end`. Format 1 is still read, if it ends with a whole line, and the next save converts it.
+**Fix.** A blank line after the heading promises another at the end. A file with neither is still read, if it ends with a whole line.
+
+**What failed.** A new format with a last line kept a relay from going back to 0.4.0, which skips blank lines.
 
 **Test.** `QuotaTest.TheFirstFormatIsReadAndACountThatIsCutAnywhereIsRefused`.

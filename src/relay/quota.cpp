@@ -11,10 +11,9 @@ namespace lh {
 namespace {
 
 constexpr std::chrono::days kMonth{31};
-constexpr std::string_view kHeading = "traffic 2\n";
-constexpr std::string_view kLastLine = "end\n";
-// That format has no last line.
-constexpr std::string_view kFirstHeading = "traffic 1\n";
+// A blank line after it promises another at the end, which shows a cut. Release 0.4.0 writes
+// neither, and skips both.
+constexpr std::string_view kHeading = "traffic 1\n";
 // More than count, in case the date turns out to be ahead.
 constexpr std::size_t kDaysKept = 64;
 // A greeting, and the packets that open and close its connection.
@@ -33,14 +32,13 @@ std::map<std::int64_t, std::uint64_t> read_days(const Path& file) {
   std::map<std::int64_t, std::uint64_t> days;
   const auto content = read_file(file);
   if (!content) return days;
-  std::string_view text = text_of(*content);
-  const bool has_last_line = text.starts_with(kHeading) && text.ends_with(kLastLine);
-  if (has_last_line) text.remove_suffix(kLastLine.size());
-  bool is_whole = (has_last_line || text.starts_with(kFirstHeading)) && text.ends_with('\n');
+  const std::string_view text = text_of(*content);
   std::istringstream lines{std::string(text)};
   lines.ignore(kHeading.size());
+  bool is_whole =
+      text.starts_with(kHeading) && text.ends_with(lines.peek() == '\n' ? "\n\n" : "\n");
   for (std::uint16_t day = 0; lines >> day;) is_whole &= !(lines >> days[day]).fail();
-  if (is_whole && lines.eof()) return days;
+  if (is_whole && lines.eof() && !days.empty()) return days;
   throw Error(fmt::format("{} is damaged; delete it to count the quota afresh", file.string()));
 }
 
@@ -117,9 +115,9 @@ void Quota::review() {
 
 void Quota::save() {
   saved_ = counted_;
-  std::string text(kHeading);
+  std::string text = std::string(kHeading) + "\n";
   for (const auto& [day, bytes] : days_) text += fmt::format("{} {}\n", day, bytes);
-  text += kLastLine;
+  text += "\n";
   file_.save(copy_of(bytes_of(text)));
 }
 
