@@ -33,6 +33,7 @@ void KeyWatch::follow(const Fetched& descriptor, std::optional<InstanceId> insta
     next_.stop();
     patience_.stop();
     confirmed_at_.reset();
+    failures_ = 0;
   }
   descriptor_ = descriptor;
   confirmed_at_ = std::max(confirmed_at_, descriptor.seconded);
@@ -109,7 +110,8 @@ void KeyWatch::rest() {
 void KeyWatch::retry() {
   const Duration pause = doubled(kFirstPause, failures_++, kLongestPause);
   next_.start(random_.between(pause / 2, pause), [this] {
-    if (in_use()) begin();
+    if (in_use()) return begin();
+    failures_ = 0;
   });
 }
 

@@ -67,7 +67,7 @@ class KeyWatch {
   // When the last question was asked that has had its answer, and the last of all.
   std::optional<Time> confirmed_at_;
   Time asked_at_{};
-  // Since the last answer.
+  // Since the last answer, idle spell or change of keys.
   int failures_ = 0;
   bool superseded_ = false;
   // While it asks, and the newest that it has been shown.

@@ -99,6 +99,17 @@ TEST_F(KeyWatchTest, OneSeatConfirmsNothingAndItAsksAgainAtAFallingRate) {
   EXPECT_TRUE(watch.confirmed());
 }
 
+TEST_F(KeyWatchTest, QuestionsThatFailedBeforeAnIdleSpellDoNotCountAfterIt) {
+  published.at(present).seconded.reset();
+  network.presence = LookupResult::Outcome::kNoQuorum;
+  run(3min);
+  ASSERT_TRUE(watch.unanswered());
+  return_after(5min);
+  EXPECT_FALSE(watch.unanswered());
+  run(10s);
+  EXPECT_TRUE(watch.unanswered());
+}
+
 TEST_F(KeyWatchTest, ItsWordIsOnlyForTheKeysThatItAskedAbout) {
   EXPECT_TRUE(watch.confirms(published.at(present)));
   publish(Period{2}, 63, kMet);
