@@ -252,6 +252,7 @@ void GuardWatch::retry_now(Colour colour) {
 }
 
 void GuardWatch::set_cut_off(const NodeId& guard, bool cut_off) {
+  if (cut_off) note_loss(guard);
   if (cut_off ? !cut_off_.insert(guard).second : cut_off_.erase(guard) == 0) return;
   log::info("a guard {}", cut_off ? "reaches no vanguard" : "reaches a vanguard again");
   on_changed();
@@ -305,7 +306,7 @@ void GuardWatch::probe(const NodeId& guard) {
           return probe(guard);
         }
         const bool was_outrun = health.failed && health.overdue;
-        set_failed(health, !alive);
+        set_failed(guard, !alive);
         if (alive) {
           health_.erase(guard);
           if (was_outrun) on_returned(guard);
@@ -350,15 +351,22 @@ void GuardWatch::outrun(Colour colour, Duration round_trip) {
     if (stalls_.is_late(pin.id, round_trip)) return try_standby(colour);
     // On a thin line that loses packets, one frame can take seconds.
     const Task blame = [this, guard = pin.id, before = links_.load(pin.id).unfinished] {
-      if (is_overdue(guard) && links_.load(guard).unfinished == before)
-        set_failed(health_.at(guard), true);
+      if (is_overdue(guard) && links_.load(guard).unfinished == before) set_failed(guard, true);
     };
     stalls_.blame_unless_stalled(peer_of(*relay), blame, round_trip);
   }
 }
 
-void GuardWatch::set_failed(Health& health, bool failed) {
-  if (std::exchange(health.failed, failed) == failed) return;
+// Before it is marked, when it still counts as in use.
+void GuardWatch::note_loss(const NodeId& guard) {
+  const RelayInfo* relay = find(guard);
+  if (relay != nullptr && !failed(guard) && is_in_use(relay->colour, guard))
+    lost_at_.at(static_cast<std::size_t>(relay->colour)) = scheduler_.now();
+}
+
+void GuardWatch::set_failed(const NodeId& guard, bool failed) {
+  if (failed) note_loss(guard);
+  if (std::exchange(health_.at(guard).failed, failed) == failed) return;
   log::info("a guard {}", failed ? "does not answer" : "answers again");
   on_changed();
 }

@@ -38,6 +38,8 @@ class GuardWatch {
   // The best that has not failed and passes `accept`, or null.
   const RelayInfo* standby(Colour colour, const std::function<bool(const NodeId&)>& accept) const;
   bool none_answers(Colour colour) const;
+  // When one that was in use last failed.
+  Time lost_at(Colour colour) const { return lost_at_.at(static_cast<std::size_t>(colour)); }
   // It has failed, or is marked down while a client waits for it, and another of its colour is
   // better; or it is no longer a pinned guard.
   bool stood_in_for(const NodeId& guard) const;
@@ -112,7 +114,8 @@ class GuardWatch {
   void probe(const NodeId& guard);
   void try_standby(Colour colour);
   void outrun(Colour colour, Duration round_trip);
-  void set_failed(Health& health, bool failed);
+  void set_failed(const NodeId& guard, bool failed);
+  void note_loss(const NodeId& guard);
 
   Scheduler& scheduler_;
   Random& random_;
@@ -132,6 +135,7 @@ class GuardWatch {
   std::uint32_t capacity_ = 0;
   mutable std::map<NodeId, std::uint32_t> first_weights_;
   std::array<Rest, 2> rests_;
+  std::array<Time, 2> lost_at_{Time::min(), Time::min()};
   Timer first_dial_{scheduler_};
   Lifetime lifetime_;
 };

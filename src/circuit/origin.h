@@ -139,6 +139,8 @@ class Origin {
   }
   // With the guard that is in use. It is started if need be, and null while no guard answers.
   std::shared_ptr<Trunk> guard_trunk(Colour colour);
+  // See GuardWatch::lost_at.
+  Time guard_lost_at(Colour colour) const { return guards_.lost_at(colour); }
   // See Strain.
   bool strained(Colour colour) const;
   // Whether a hedge may start now. Hedges are capped, and back off under overload.

@@ -16,6 +16,8 @@ constexpr auto kLateHello = 90s;
 // A service is overloaded while visitors are told busy at least this often.
 constexpr Duration kBusyGap = 2s;
 constexpr auto kBusyPause = 1s;
+// Each try takes a place at a point from a resume.
+constexpr auto kPauseInRush = 3s;
 // It must leave time for a join. Visitors who come meanwhile cost memory only.
 constexpr Duration kLongestHold = 4s;
 constexpr std::size_t kMostHeld = 1024;
@@ -115,8 +117,10 @@ void Reception::stop() {
 
 void Reception::admit(Visit& visit) {
   const wire::Hello& hello = visit.handshake->hello();
-  // Not a verdict of busy, after which the points would turn away visitors to every port.
-  if (!hello.resume && sessions_.backed_up(hello.port)) return refuse(visit, Reason::kBusy);
+  // Not a verdict of busy, after which the points would turn away visitors to every port, and
+  // resumes too.
+  if (!hello.resume && (in_rush() || sessions_.backed_up(hello.port)))
+    return refuse(visit, Reason::kBusy);
   auto greeting = promise(visit);
   if (!greeting) return refuse(visit, Reason::kUnknownSession);
   greeting->keeper = visit.introduction.point->keeper;
@@ -157,6 +161,7 @@ std::optional<Reason> Reception::objection(const HostHandshake& handshake) {
   if (const auto& resume = handshake.hello().resume) {
     HostTunnel* tunnel = sessions_.find(resume->id);
     if (tunnel == nullptr || !tunnel->admits(handshake)) return Reason::kUnknownSession;
+    if (tunnel->streams() > 0) rush_.note_resume(origin_.loop().now());
   }
   return std::nullopt;
 }
@@ -234,6 +239,11 @@ void Reception::arrive(Visit& visit, std::unique_ptr<Circuit> circuit, ByteSpan 
 }
 
 void Reception::note_busy(std::size_t visitors, bool lately) {
+  if (lately) rush_.note_turned_away(origin_.loop().now());
+  count_busy(visitors, lately);
+}
+
+void Reception::count_busy(std::size_t visitors, bool lately) {
   counts_.busy += visitors;
   if (!lately) return;
   busy_rate_.count(origin_.loop().now(), static_cast<double>(visitors));
@@ -256,8 +266,8 @@ void Reception::send_refusal(Visit& visit, Reason reason) {
   ++counts_.refused;
   wire::Refusal refusal{.reason = reason};
   if (reason == Reason::kBusy) {
-    refusal.retry_after = kBusyPause;
-    note_busy(1, true);
+    refusal.retry_after = in_rush() ? kPauseInRush : kBusyPause;
+    count_busy(1, true);
   }
   if (reason == Reason::kStandingBy) refusal.retry_after = kStandingByPause;
   visit.introduction.refuse(visit.handshake->refuse(refusal));

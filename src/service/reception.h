@@ -5,6 +5,7 @@
 #include "base/rate.h"
 #include "circuit/dial.h"
 #include "service/desk.h"
+#include "service/resume_rush.h"
 #include "service/sessions.h"
 
 namespace lh {
@@ -88,6 +89,8 @@ class Reception final : public Receiver {
   void refuse(Visit& visit, wire::Refusal::Reason reason);
   void send_refusal(Visit& visit, wire::Refusal::Reason reason);
   void forget_places();
+  void count_busy(std::size_t visitors, bool lately);
+  bool in_rush() const { return rush_.is_on(origin_.loop().now(), origin_.guard_lost_at(colour_)); }
 
   Origin& origin_;
   ServiceKey service_;
@@ -109,6 +112,7 @@ class Reception final : public Receiver {
   Counts counts_;
   Rate busy_rate_{10s};
   Time last_busy_ = Time::min();
+  ResumeRush rush_;
   Lifetime lifetime_;
 };
 

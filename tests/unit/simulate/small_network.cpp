@@ -70,7 +70,16 @@ void SmallNetwork::call(const Secret& service, std::uint8_t identity,
 Member& SmallNetwork::clients_guard(const Secret& service) {
   const Acting acting(client.node);
   const Colour colour = lh::other(colour_of(IdentityKey(service).public_key()));
-  const NodeId id = inside<Client>(client).origin().guard_trunk(colour)->guard().id;
+  return guard_of(inside<Client>(client).origin(), colour);
+}
+
+Member& SmallNetwork::hosts_guard(const Secret& service) {
+  const Acting acting(host.node);
+  return guard_of(inside<Host>(host).origin(), colour_of(IdentityKey(service).public_key()));
+}
+
+Member& SmallNetwork::guard_of(Origin& origin, Colour colour) {
+  const NodeId id = origin.guard_trunk(colour)->guard().id;
   return *std::ranges::find(cast.members, id, [](const Member& each) { return each.history.id; });
 }
 

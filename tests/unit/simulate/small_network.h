@@ -61,6 +61,7 @@ class SmallNetwork {
   void call(const Secret& service, std::uint8_t identity,
             const std::function<void(Call&)>& prepare);
   Member& clients_guard(const Secret& service);
+  Member& hosts_guard(const Secret& service);
 
   Random random{1};
   const std::array<Secret, 2> services{random.draw<Secret>(), random.draw<Secret>()};
@@ -75,6 +76,7 @@ class SmallNetwork {
 
  private:
   Member& add(std::size_t group, std::size_t machine, Role role);
+  Member& guard_of(Origin& origin, Colour colour);
 };
 
 }  // namespace lh::sim

@@ -1,4 +1,4 @@
-// One upload fills a host's thin line, whose queue holds a few packets.
+// A host's thin line is full, and its queue holds a few packets.
 #include <gmock/gmock.h>
 
 #include "small_network.h"
@@ -31,6 +31,32 @@ TEST(ThinHost, NeitherLoadsItsOwnLineNorLeavesItsGuard) {
     // Of the 960 kB that the line carries. Acknowledgements and resumes take up to 420.
     EXPECT_LT(bytes_sent(home) - before, 560'000U) << seed;
     EXPECT_THAT(log, testing::IsEmpty()) << seed;
+  }
+}
+
+TEST(ThinHost, ResumesItsSessionsBeforeItTakesNewVisitorsWhenItsGuardDies) {
+  constexpr int kSessions = 60;
+  for (std::uint64_t seed = 1; seed <= setting("LH_SCHEDULES", 2); ++seed) {
+    SmallNetwork network(seed, "", false, "queue_ms = 300\n");
+    const Secret& service = network.services[0];
+    std::uint8_t identity = 0;
+    for (; identity < kSessions; network.run_for(100ms)) {
+      network.call(service, identity++, [&](Call& call) {
+        call.on_open = [&] {
+          call.attach(std::make_unique<Talker>(std::nullopt, network.at_client));
+        };
+      });
+    }
+    network.run_for(20s);
+    network.host.node.machine.set_line({.up_mbit = 0.256, .down_mbit = 4});
+    network.run_for(10s);
+    ASSERT_EQ(network.at_client.open, kSessions) << seed;
+
+    kill(network.hosts_guard(service));
+    for (; identity < UINT8_MAX; network.run_for(200ms))
+      network.call(service, identity++, [](Call& /*call*/) {});
+    network.run_for(60s);
+    EXPECT_EQ(network.at_client.open, kSessions) << seed;
   }
 }
 
