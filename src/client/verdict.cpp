@@ -118,6 +118,7 @@ Verdict verdict(const Evidence& evidence, Time now) {
   // A host cannot tell a full network from its own lack of room, and says busy for both.
   if (evidence.busy() && evidence.overloaded) return unanswered(0s, Fault::kOverloaded, now);
   if (evidence.busy()) {
+    if (evidence.resume_held) return after(kLongestVisit, Fault::kBusy, now);
     const Duration woke = evidence.host_woke.value_or(evidence.started) - evidence.started;
     return after(std::max(kBusyAfter, woke + kBacklogLasts), Fault::kBusy, now);
   }

@@ -86,6 +86,8 @@ struct Evidence {
   bool request_sent = false;
   // A point has an introduction, and its outcome is yet to come.
   bool held = false;
+  // The host may yet join a resume's hello. To give up and begin again would waste that join.
+  bool resume_held = false;
   bool rendezvous_failed = false;
   Time last_attempt{};
   // No attempt is under way, and no more may be made.

@@ -100,6 +100,10 @@ class Visit {
   const InstanceId& instance() const { return met_; }
 
  private:
+  // In link round trips from sending: the point's first reply, and the service's greeting.
+  static constexpr double kToPoint = 4;
+  static constexpr double kToGreeting = 8;
+
   struct Try {
     Try(Scheduler& scheduler, const Points::Choice& choice)
         : point(choice.point), instance(choice.instance), expiry(scheduler) {}
