@@ -3,11 +3,12 @@
 import os
 import signal
 import sys
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import SocksError, eventually, known_issue, promised, read_exactly
+from harness import Host, SocksError, eventually, known_issue, promised, read_exactly
 from harness.replicas import service_of, serving
 from harness.servers import running
 
@@ -25,6 +26,16 @@ while True:
     with server.accept()[0] as stream, contextlib.suppress(OSError):
         stream.sendall(b"hello")
     time.sleep(0.02)
+"""
+# It has room for all, and answers each after a second.
+ROOMY = """
+import contextlib, socket, threading
+server = socket.create_server(("", 80), backlog=500)
+def answer(stream):
+    with stream, contextlib.suppress(OSError):
+        stream.sendall(b"hello")
+while True:
+    threading.Timer(1, answer, server.accept()[:1]).start()
 """
 CHAT = """
 import http.server
@@ -85,6 +96,36 @@ def test_a_distant_backend_with_room_takes_a_whole_crowd(lab):
     errors = {it.exception().code for it in tries if it.exception()}
     with promised():
         assert BUSY not in errors
+
+
+@known_issue
+def test_a_replacement_resets_no_short_visit_that_waited_for_a_distant_backend(lab):
+    _, backend = start_far_away(lab, ROOMY, 200)
+    network = lab.network(relays=12, authorities=1)
+    words = ["serve", "--network", network.file, f"--port=80={backend}", "--drain=2s"]
+    old, client = lab.own(Host(lab.folder("old"), words)), lab.client(network)
+    address, over, seen = old.address, threading.Event(), set()
+
+    def keep_visiting():
+        while not over.wait(0.1):
+            try:
+                with client.connect(address) as stream:
+                    seen.add(read_exactly(stream, 5))
+            except (SocksError, OSError, EOFError) as error:
+                seen.add(type(error))
+
+    # At five dials a second, their queue outlasts the drain.
+    with ThreadPoolExecutor(25) as crowd:
+        try:
+            for _ in range(25):
+                crowd.submit(keep_visiting)
+            eventually(lambda: b"hello" in seen, "a visit")
+            lab.own(Host(lab.folder("new"), [*words, "--replace"], state=old.state))
+            assert old.wait() == 0
+        finally:
+            over.set()
+    with promised():
+        assert ConnectionResetError not in seen
 
 
 def test_pings_that_only_its_kernel_takes_hide_no_hang(lab):

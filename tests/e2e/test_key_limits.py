@@ -4,7 +4,8 @@ import os
 import re
 import shutil
 
-from harness import echo, eventually, known_issue, promised, run
+from harness import Host, echo, eventually, known_issue, promised, run
+from harness.replicas import Origin, visit
 from test_standby import host_with, sign
 
 
@@ -35,6 +36,28 @@ def test_a_plain_check_fails_at_a_host_with_superseded_keys(lab, network, client
     sign(vault, network, lab.folder("keys"), "2d", "--supersede")
     with promised():
         assert client.ask("check", address).get("error") == "other_keys"
+
+
+@known_issue
+def test_a_revocation_at_a_copy_of_keys_holds_at_the_host_that_they_came_from(lab, network, client):
+    backend = Origin(lab, "a").backend
+    original = lab.host(network, {80: backend}, "--private")
+    key = run("client", "key", original.address, "--state", client.state).stdout.strip()
+    run("service", "allow", "default", "alice", key, "--state", original.state)
+    original.stop()
+    folder = lab.folder("spare")
+    shutil.copytree(original.state / "keys", folder / "state/keys")
+    # Neither sees the other's descriptor, as if it had expired.
+    apart = lab.network(relays=12, authorities=1)
+    words = ["serve", "--network", apart.file, f"--port=80={backend.target}", "--private"]
+    spare = lab.own(Host(folder, words))
+    address = spare.address
+    revoke = run("service", "revoke", "default", "alice", "--state", spare.state, status=None)
+    original.start()
+    assert original.address == address
+    served = visit(client, address).by
+    with promised():
+        assert revoke.returncode != 0 or not served
 
 
 @known_issue

@@ -7,10 +7,12 @@ import threading
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import closing, suppress
+from http.client import HTTPConnection, HTTPException
 
 import pytest
 from harness import BINARY, PATIENCE, SocksError, echo, eventually, read_exactly, run
+from harness.known import known_issue, promised
 
 FEW_FILES = ["prlimit", "--nofile=128"]
 GENERAL, BUSY = 0x01, 0x06
@@ -111,6 +113,37 @@ def test_2000_connections_at_once_all_open(lab, network):
     for number, stream in enumerate(streams):
         stream.sendall(b"%4d" % number)
     assert [int(read_exactly(stream, 4)) for stream in streams] == list(range(2000))
+
+
+@known_issue
+@pytest.mark.parametrize(
+    "method, body, headers",
+    [("POST", b"a", {"Proxy-Connection": "keep-alive"}), ("GET", None, {})],
+    ids=["post", "unkept"],
+)
+def test_a_server_that_answers_and_never_closes_does_not_fill_the_client(
+    lab, network, method, body, headers
+):
+    over = threading.Event()
+    lab.callback(over.set)
+
+    def answer(stream):
+        if stream.recv(4096):
+            stream.sendall(b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nhi")
+            over.wait()
+
+    address = lab.host(network, {80: lab.backend(answer)}).address
+    client = lab.client(network, prefix=FEW_FILES)
+    with closing(HTTPConnection("127.0.0.1", client.http_port, PATIENCE)) as proxy:
+        for _ in range(140):
+            try:
+                proxy.request(method, f"http://{address}/", body, headers)
+                with proxy.getresponse() as response:
+                    got = response.getheader("Lanternhouse-Error") or response.read()
+            except (OSError, HTTPException) as error:
+                got = error
+            with promised():
+                assert got == b"hi"
 
 
 def test_a_client_out_of_files_says_so_and_answers_status(lab, network):
