@@ -53,7 +53,4 @@ Adding no seats until one has answered makes a lookup take 7 s if its first seat
 
 ## Left
 
-Nearer to capacity the swing remains: `cut-relay-cpu` serves 69%. `test_past_capacity.py::test_busy_relays_serve_every_visit_during_a_cut` is expected to fail. Nothing gives publishing precedence over visits.
-A slight overload starts the lottery at 40%, and the relays fall to 65% busy. We suspect that the visits which waited, and the stems that clients put off, then return together. A first share that follows the queue's length is untried.
-
-**A lead.** With six of seven seats frozen, and so six of 13 middles, a model tester saw 43 of 320 visits fail on real processes, against 10 with 0.4.0. With lesser faults none of 1,280 did, against 16.
+The worse surge, the swing nearer to capacity and the visits that failed behind frozen seats are taken up in [the next entry](surge-passes-guards.md).

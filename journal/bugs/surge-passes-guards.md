@@ -22,3 +22,38 @@ With six of seven seats frozen, 43 of 320 visits failed, against 10.
 What shows past the guard waits for the voted start of 0.4.1's fixes.
 
 **Cost.** A fifth of the relays that delay their pongs can make an honest middle seem full once in 60 times, where it was once in 600. A price lasts 15 s longer.
+Guards also ration sooner in a cut, which **serves fewer than 0.4.0 did**: `cut-packets` has 98.2 and 99.1% on seeds 4102 and 4103, against 99.2 and 99.95. That was seen only after the tuning.
+
+## Results
+
+Tuning used seeds 901 to 904. [Overload](../../docs/overload.md#surges) has the full scenarios on fresh seeds.
+
+| | 0.4.0 | Before this fix | With it |
+|---|---|---|---|
+| Medium `surge5-packets`, seeds 901 to 909: served a second; owed fetches failed | 71; 3 | 63; 17 | 77; 0, in runs that end with the surge |
+| Six of seven seats frozen, on real processes: failed of 320 | 10 | 43 | 0 |
+| `steady192-warm-relay-cpu`, seed 4101 | | 95.8% | 98.8% |
+| `collapse-small`, seed 1 | | 79% | 86% |
+
+On real processes, one run, with 24 relays on one core: 300 visits a second for 40 s filled that core, and all 11,957 were served.
+At half that rate, four hosts then started 600 services. 346 of 3,001 visits were `overloaded` in the next 20 s, none later, and no other error came. Those visits were to the older services.
+
+## Tried, and not kept
+
+One or two runs each.
+
+| Change | Result |
+|---|---|
+| [Excuse a delay](../excused-delay.patch) that outlasts 20 s at the least share | Real relays that shared a core with 450 busy loops still refused four fifths of 3 visits a second after 150 s. Two simulated surges of 50 times the usual load or more failed 8 owed fetches each, and none without it. Relays bound their queues, so a full network's delay does not follow its load either |
+| A host spends scarce stems on points and publishing as freely as on joins | `restart-packets`, first 220 s: 58.6% served against 60.2, and 81 false `offline` against 69 |
+| A lease is renewed while its point is full, and not only while it refuses | 69 false `offline` remain there. It would delay true ones |
+| A client under lag keeps one stem, and not three | Within noise |
+| Both seats' questions leave together | No fewer packets |
+
+## Left
+
+- `cut-relay-cpu` is past its relays' capacity even before the cut: most of their cores are over 95% busy while guards refuse. Hosts' requests to directories double there.
+- `steady192-warm-relay-cpu` can still tip over by chance. Clients' errands double in the 10 s before guards ration.
+- A host with room still says `busy`, and a few visitors in a run pass that on.
+- A guard whose own machine is full refuses most of its users' forks, and can fail a fetch. Its load may neither move them nor set its terms.
+- Floods that fill guards and vanguards are unchanged: 81 to 95% of honest visits served, against 77 to 100%, in the two tests' scenarios on two seeds.

@@ -68,5 +68,16 @@ TEST(Visit, OneWhoseRequestHasLeftIsNotGivenUpForRefusals) {
   EXPECT_TRUE(network.met());
 }
 
+// A known issue: the promise is expected to fail.
+TEST(Visit, InAnOverloadASilentHostsErrorCanComeLate) {
+  MockNetwork network;
+  network.overloaded = true;
+  network.fate = [](int, int) { return MockNetwork::Fate::kStalls; };
+  network.run();
+  ASSERT_EQ(network.fault(), Fault::kOverloaded);
+  const bool in_time = network.took <= 8s;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(in_time), "in_time");
+}
+
 }  // namespace
 }  // namespace lh

@@ -1,6 +1,7 @@
 // A guard's terms, against middles whose answers the test chooses.
 #include "relay/admission_control.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "support/manual_scheduler.h"
@@ -85,6 +86,14 @@ TEST_F(AdmissionControlTest, ThePriceRisesWhereTheLotteryDoesNotHelp) {
   priced_share(1min);
   EXPECT_EQ(control_.terms().effort, wire::kMostPassEffort);
   EXPECT_LT(control_.terms().least_luck, 255);
+}
+
+// A known issue: the promise is expected to fail.
+TEST_F(AdmissionControlTest, ADelayThatVisitsDoNotCauseCanTurnMostAway) {
+  every_middle_says(500ms);
+  ASSERT_GT(priced_share(10min), 0);
+  const bool most_admitted = control_.terms().least_luck < wire::kLucks / 2;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(most_admitted), "most_admitted");
 }
 
 TEST_F(AdmissionControlTest, LatenessAloneMayBeItsOwnLineAndMovesNothing) {
