@@ -47,7 +47,9 @@ Lender::Lender(Daemon& daemon, Role role) : daemon_(daemon), role_(std::move(rol
   });
   control.handle("superseded", {"address"}, [this](const Json& request, const Reply& reply) {
     if (daemon_.lock() >= 0) throw UsageError("no process has taken this host's place");
-    log::info("the process in this host's place has later keys for a service, so that ends here");
+    log::info(
+        "the process in this host's place has later keys for a service, or has made it private, so "
+        "that ends here");
     on_superseded(request.at("address"));
     reply.send({{"ended", true}});
   });

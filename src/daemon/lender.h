@@ -26,7 +26,7 @@ class Lender {
 
   // Another process has taken its place, and it is about to drain.
   Callback<> on_replaced;
-  // After that: a later process has later keys for that address.
+  // After that: a later process has later keys for that address, or has made it private.
   Callback<const std::string&> on_superseded;
 
  private:

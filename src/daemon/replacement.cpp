@@ -93,7 +93,9 @@ Replacement::Replacement(SystemLoop& loop, Host& host, Loan& loan)
     Service& own = host.require(now["name"]);
     own.sessions().take_word(was.value("passed", std::vector<std::string>()));
     const bool has_other_keys = was.value("keys", now["keys"]) != now["keys"];
-    if (has_other_keys) superseded_.push_back(before->first);
+    // A lender that admits clients by no list would confirm revocations, and enforce none.
+    const bool turns_private = now["private"] == true && was.at("private") != true;
+    if (has_other_keys || turns_private) superseded_.push_back(before->first);
     // Its descriptor would shut the lender or its visitors out, or let strangers in.
     if (has_other_keys || was.at("private") != now["private"] ||
         was.contains("any_key") != now.contains("any_key")) {

@@ -47,7 +47,7 @@ class Replacement {
   // This host is stopping, so the lender must stay.
   void call_off() { next_look_.stop(); }
 
-  // The service has later keys now, so no revocation would reach the lender, which must end it.
+  // The service has later keys or has turned private. The lender cannot revoke, so must end it.
   void tell_superseded(const std::string& address);
 
   // Must put this host's control socket in place, which decides the replacement, or throw Error.

@@ -15,6 +15,8 @@ namespace {
 // Less than a command's own patience, so that it hears why.
 constexpr Duration kLongestAdd = 50s;
 
+constexpr Duration kHandOverPoll = 20ms;
+
 // So that a request is checked by the code that checks a file.
 // NOLINTNEXTLINE(misc-no-recursion): the control socket limits nesting.
 void add_member(Setting& table, const std::string& name, const Json& value) {
@@ -212,6 +214,13 @@ void HostControl::end_superseded(const std::string& address) {
   const auto* key = std::get_if<ServiceKey>(&parsed);
   const auto name = key != nullptr ? host_.name_of(*key) : std::nullopt;
   if (!name) return;
+  Service& service = host_.require(*name);
+  service.sessions().bar_all();
+  // The others must hear that it is leaving, or `revoke` would wait for its answer in vain.
+  if (!service.handed_over()) {
+    Timer& again = ending_.try_emplace(address, loop_).first->second;
+    return again.start(kHandOverPoll, [this, address] { end_superseded(address); });
+  }
   if (added_.contains(*name)) return end(*name, "failed", "the service's keys were superseded");
   host_.remove(*name);
 }

@@ -55,6 +55,8 @@ class HostControl {
   Host& host_;
   Path state_;
   std::map<std::string, Added> added_;
+  // By address, for the superseded services that have yet to hand over.
+  std::map<std::string, Timer> ending_;
 };
 
 }  // namespace lh

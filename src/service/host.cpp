@@ -56,6 +56,10 @@ std::optional<std::string> complaint_in(const Json& service) {
   return std::nullopt;
 }
 
+bool is_private(const ServiceConfig& config) {
+  return config.clients && !admits_any_key(config.clients);
+}
+
 }  // namespace
 
 Host::Host(Loop& loop, const Options& options)
@@ -194,7 +198,7 @@ void Host::check_clients(const StoredService& found) const {
   const bool unsettled = held != stored_clients_.end() && !held->second->guests().settled();
   if (!stores(config) || (!found.named && !unsettled)) return;
   // One lost line must not open a service to everyone.
-  if (!config.clients || admits_any_key(config.clients)) {
+  if (!is_private(config)) {
     throw UsageError(
         fmt::format("service '{}' has a list of clients; set private = true, or "
                     "delete {} to open it to all",
@@ -331,6 +335,8 @@ Service& Host::install(StoredService found) {
     entry.service.reset();
     on_service_changed(name);
     on_superseded(found.identity->key());
+  } else if (entry.service && !is_private(entry.config) && is_private(found.config)) {
+    on_superseded(found.identity->key());
   }
   entry.clients->on_change = nullptr;
   entry.clients->configure(found, on_trial_);
@@ -464,7 +470,7 @@ Json Host::report(Json (Service::*of_each)()) const {
   for (const auto& [name, entry] : services_) {
     Json status{{"name", name}};
     status.update(std::invoke(of_each, entry.service));
-    status["private"] = entry.config.clients && !admits_any_key(entry.config.clients);
+    status["private"] = is_private(entry.config);
     if (admits_any_key(entry.config.clients)) status["any_key"] = true;
     for (const auto& [client, key] : entry.clients->guests().allowed())
       status["clients"].push_back(client);

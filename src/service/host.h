@@ -107,7 +107,7 @@ class Host {
   Callback<const std::string&, const ServiceKey&> on_reachable;
   // It comes inside the call that removes the service.
   Callback<const std::string&, const ServiceKey&> on_removed;
-  // A reload has brought that service later keys, or its retirement.
+  // A reload has brought that service later keys or its retirement, or has made it private.
   Callback<const ServiceKey&> on_superseded;
   // Before `on_reachable` and `on_removed`, and inside any call that configures the service.
   Callback<const std::string&> on_service_changed;

@@ -107,7 +107,13 @@ void Sessions::set_clients(const Readers& clients) {
   }
 }
 
+void Sessions::bar_all() {
+  barred_ = true;
+  set_clients(Readers(std::in_place));
+}
+
 bool Sessions::allows(const std::optional<DhPublic>& client) const {
+  if (barred_) return false;
   if (admits_any_key(clients_)) return client.has_value();
   return !clients_ || (client && std::ranges::count(*clients_, *client) > 0);
 }

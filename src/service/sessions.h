@@ -100,6 +100,8 @@ class Sessions {
   void set_way_back(std::vector<wire::ListedPoint> points);
   // Resets every stream, and tells the clients.
   void abort();
+  // Ends every session, as if its client were revoked, and allows no more.
+  void bar_all();
 
   // Each connection of a private service to its backend goes through this.
   std::function<std::unique_ptr<Pipe>(std::unique_ptr<Pipe>)> guard = std::identity();
@@ -171,6 +173,7 @@ class Sessions {
   IdleList idle_;
   IdleList leaving_;
   bool closed_ = false;
+  bool barred_ = false;
   wire::frame::WayBack way_back_;
   Timer last_call_{loop_};
 };
