@@ -12,3 +12,5 @@ buffered bytes as read, and no protocol is told to resume that was never paused.
 **Cost.** It uses more private names of asyncio. `flush` takes no writer under TLS.
 
 **Test.** In `test_library.py`, `test_both_ends_of_a_stream_start_tls` and `test_sendfile_keeps_the_order_and_confirms_nothing_unread`.
+
+**What failed.** At first a hello that had already come went to the plain reader before a service's task could start TLS, and a model tester's visitors hung. The first read now waits a turn of the loop.

@@ -32,6 +32,7 @@ class Transport(_FlowControlMixin):
         self._events, self._handle = events, handle
         self._protocol: asyncio.Protocol | asyncio.BufferedProtocol = protocol
         self._marked = 0
+        self._has_begun = False
         self._unsent: deque[bytes] = deque()
         self._unsent_size = self._written = self._received = 0
         self._error: Exception | None = None
@@ -43,7 +44,12 @@ class Transport(_FlowControlMixin):
         self._watch = ExitStack()
         self._watch.enter_context(events.watching(handle, self._follow))
         protocol.connection_made(self)
-        events.loop.call_soon(self._follow)
+        # A task that is made for this stream gets a turn before any read, in case it starts TLS.
+        events.loop.call_soon(events.loop.call_soon, self._begin)
+
+    def _begin(self) -> None:
+        self._has_begun = True
+        self._follow()
 
     def get_protocol(self) -> asyncio.BaseProtocol:
         return self._protocol
@@ -160,7 +166,7 @@ class Transport(_FlowControlMixin):
         try:
             if not self._lost:
                 self._send()
-            if receive and self.is_reading():
+            if receive and self._has_begun and self.is_reading():
                 self._receive()
         except Exception as error:
             self._lose(error)

@@ -120,8 +120,11 @@ async def tls():
     async with Node("a", "network.toml") as host, Node("b", "network.toml") as visitor:
         listener = await listen(host)
         reader, writer = await dial(visitor, listener.address)
+        hello = asyncio.create_task(writer.start_tls(client))
+        # So that it is waiting when the stream is accepted.
+        await asyncio.sleep(0.5)
         far_reader, far_writer = await listener.accept()
-        await asyncio.gather(far_writer.start_tls(server), writer.start_tls(client))
+        await asyncio.gather(far_writer.start_tls(server), hello)
         assert writer.get_extra_info("cipher")
         await send_file(writer, far_reader)
         far_writer.write(b"answer")
