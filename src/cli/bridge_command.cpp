@@ -63,8 +63,8 @@ void require_same_keys(const Path& file, const std::string& line) {
                                                  now.begin() + kKeyWord, now.end());
   if (is_same) return;
   throw Error(
-      fmt::format("the bridge's keys or its transport's arguments differ from those in the line "
-                  "that its users have; restore all of {}, or delete {} to start with a new line",
+      fmt::format("the bridge's keys or its transport's arguments differ from those of its last "
+                  "start; restore all of {}, or, if these are the right ones, delete {}",
                   file.parent_path().string(), file.string()));
 }
 
