@@ -13,3 +13,5 @@
 **Left.** If the publisher fails, the stored list is used: see [the limits](limits-of-keys-and-names.md).
 
 **Test.** `test_a_client_that_starts_does_not_go_to_an_address_withdrawn_meanwhile`, `ListFollower.AStoredListStaysUncheckedUntilATryHasLeftTheClient`.
+
+**Open.** A model tester changed the network every 5 s under a fetch of 8 s, which began again each time, and a visit waited 78 s. Untried: keep the old download too. `ListFollower.ChangesOfNetworkCanKeepANameWaiting` is expected to fail.

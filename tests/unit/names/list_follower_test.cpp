@@ -1,6 +1,7 @@
 #include "names/list_follower.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <set>
 
@@ -89,6 +90,21 @@ TEST(ListFollower, AStoredListStaysUncheckedUntilATryHasLeftTheClient) {
   const std::size_t tries = reader.fetches.size();
   reader.scheduler.advance(50s);
   EXPECT_EQ(reader.fetches.size(), tries);
+}
+
+// A known issue: the promise is expected to fail.
+TEST(ListFollower, ChangesOfNetworkCanKeepANameWaiting) {
+  Reader reader;
+  ASSERT_EQ(reader.follow(), "ok");
+  reader.takes = 8s;
+  reader.start();
+  bool is_told = false;
+  reader.lists->after_next_try("paper", [&] { is_told = true; });
+  for (int change = 0; change < 20; ++change) {
+    reader.scheduler.advance(5s);
+    reader.lists->restart_checks();
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_told), "is_told");
 }
 
 TEST(ListFollower, NobodyWaitsForAListThatIsDropped) {
