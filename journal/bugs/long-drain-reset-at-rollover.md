@@ -11,7 +11,7 @@
 **Cost.** Such a host goes on auditing its seats.
 
 **What failed.** At first a replaced process did so too, once its successor had died. A model tester saw it publish for its old readers, which made a private service's descriptor public again.
-It now publishes nothing, so its streams end with the last descriptor. By reading, its further loops can still do that for a service that was public.
+It now publishes nothing, so its streams end with the last descriptor. Its further loops [were missed at first](second-restart-fails-health.md).
 
 **Left.** A host of 0.4.0 still stops publishing, and visitors of 0.4.1 then reset their streams to it.
 

@@ -8,8 +8,8 @@
 
 **Fix.** A service that turns private, by the restart or by a reload after it, ends in the replaced processes, [as one with later keys does](revoke-misses-process-with-earlier-keys.md).
 
-**What failed.** Removing the service at once. Nobody had heard that it was leaving, so `revoke` waited for its answer and exited 1. Its sessions now end at once, and it is removed when it has handed over, within 5 s. A public service's streams on further loops last until then.
+**What failed.** Removing the service at once. Nobody had heard that it was leaving, so `revoke` waited for its answer and exited 1. Its sessions now end at once, and it is removed when it has handed over, within 5 s.
 
-**Limits.** Allowed clients' streams there are reset too. The old process is told with `leave`, up to 5 s after the new one takes requests; `restart` returns no sooner. A replaced process of 0.4.0 does not know the request, and [a second restart](second-restart-fails-health.md) can cut its way.
+**Limits.** Allowed clients' streams there are reset too. The old process is told with `leave`, up to 5 s after the new one takes requests; `restart` returns no sooner. A replaced process of 0.4.0 does not know the request.
 
 **Test.** `test_replaced_process.py::test_a_revocation_binds_a_process_that_was_not_private`.

@@ -1,11 +1,17 @@
 # After a second restart, the newest process loses touch with the first
 
-**Found by** a model tester. It is not fixed.
+**Found by** a model tester.
 
 **How it showed.** A slow upload through the first process held a backend's only worker. About 5 s after a second restart, the host called the backend hung, and its standby took over. Later keys did not reach the first process either: `revoke` exited 0, and the stream went on for 2 to 5 s. Nor does a turn to private, and then the stream can last until the drain ends.
 
-**Cause.** Each process has a connection only to the one that it replaced, and passes `occupied` and `superseded` along. The second has no stream and exits, which cuts the chain.
+**Cause.** Each process had a connection only to the one that it replaced, and passed its requests along. The second had no stream and exited, which cut the chain.
 
-**What would fix it.** The second could hand its connection on as it exits. It could instead stay until the first has ended, but every restart within a long drain would then leave an idle process. Neither has been tried.
+**Fix.** The chain is gone. Each replaced process listens on a socket of its own in the state folder, and every host that starts there connects to all: see `Predecessors`.
+The new one says on what terms it serves each address, and the old one compares. So a frozen process finds the news waiting, and a service that was removed and comes back private is covered too.
 
-**Tests,** expected to fail: `test_replaced_process.py::test_an_upload_fails_no_health_check_after_a_second_restart` and `test_replaced_process.py::test_a_revocation_binds_a_process_that_was_not_private_two_restarts_ago`.
+Handing the connection on was rejected, since a crash of the second process would still cut it.
+
+**Of the same kind,** by reading. Only a replaced process's first loop knew that it was replaced, so the others could publish once the successor had died.
+They also kept their streams for up to 5 s after a turn to private. All loops now hear of both. A try with two loops made no private service public, since the turn to private had removed it there.
+
+**Tests.** `test_replaced_process.py`. The cases with two restarts, and with a crash, failed without the fix.

@@ -9,6 +9,7 @@
 #include "daemon/lender.h"
 #include "daemon/metrics.h"
 #include "daemon/network_status.h"
+#include "daemon/predecessors.h"
 #include "daemon/replacement.h"
 #include "daemon/serve_config.h"
 #include "daemon/serve_control.h"
@@ -113,30 +114,29 @@ class Tenure {
       : loan_(std::move(loan)),
         pages_(metrics_pages(daemon, control)),
         metrics_name_(metrics_address ? metrics_address->to_string() : ""),
-        lender_(
-            daemon,
-            {.terms = [&, this]() -> Json {
-               return {{"services", standing_of(host)},
-                       {"added", control.bequest()},
-                       {"host-id", to_hex(host.id().bytes)},
-                       {"metrics", metrics_name_},
-                       {"take-over", given.takes_over}};
-             },
-             .metrics = [this] { return metrics_ ? metrics_->descriptor() : -1; },
-             .needs_restart = [&] { return arguments.needs_restart(Reloadable::options()); },
-             .next_state = [&] { return arguments.reread()["state"].path(); },
-             .occupied = [&](Time since) { return host.loop_commons()->places_occupied(since); }}) {
+        predecessors_(daemon.loop(), host, daemon.state()),
+        lender_(daemon, host,
+                {.terms = [&, this]() -> Json {
+                   return {{"services", standing_of(host)},
+                           {"added", control.bequest()},
+                           {"host-id", to_hex(host.id().bytes)},
+                           {"metrics", metrics_name_},
+                           {"take-over", given.takes_over}};
+                 },
+                 .metrics = [this] { return metrics_ ? metrics_->descriptor() : -1; },
+                 .needs_restart = [&] { return arguments.needs_restart(Reloadable::options()); },
+                 .next_state = [&] { return arguments.reread()["state"].path(); }}) {
     lender_.on_replaced = [this] {
       if (metrics_) metrics_->stop_accepting();
     };
-    lender_.on_superseded = [&control, this](const std::string& address) {
-      control.end_superseded(address);
-      if (replacement_) replacement_->tell_superseded(address);
-    };
+    lender_.on_superseded = std::bind_front(&HostControl::end_superseded, &control);
     if (loan_.terms.value("metrics", "") != metrics_name_) loan_.metrics = FileDescriptor();
     if (metrics_address && !loan_.metrics)
       metrics_.emplace(daemon.loop(), *metrics_address, pages_);
-    if (!loan_.lender) return;
+    if (!loan_.lender) {
+      predecessors_.take_place();
+      return;
+    }
     control.inherit(loan_.terms.at("added"));
     replacement_.emplace(daemon.loop(), host, loan_);
     replacement_->on_succeeded = [&, this, access = read_access(arguments)] {
@@ -145,10 +145,11 @@ class Tenure {
       host.take_place();
       if (loan_.metrics) metrics_.emplace(daemon.loop(), std::move(loan_.metrics), pages_);
     };
-    host.on_superseded = [this](const ServiceKey& key) {
-      replacement_->tell_superseded(format_address(key));
+    replacement_->on_dismissed = [this] { predecessors_.take_place(); };
+    replacement_->on_lender_left = [&daemon, this] {
+      predecessors_.take_place();
+      daemon.say_ready();
     };
-    replacement_->on_lender_left = [&daemon] { daemon.say_ready(); };
     replacement_->on_failed = [&](const std::string& why) {
       tell_starter(why);
       daemon.give_up("the running host was not replaced, and goes on: " + why);
@@ -165,6 +166,7 @@ class Tenure {
   std::string metrics_name_;
   std::optional<MetricsServer> metrics_;
   std::optional<Replacement> replacement_;
+  Predecessors predecessors_;
   Lender lender_;
 };
 

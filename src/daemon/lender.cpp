@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "base/log.h"
 #include "control/answer.h"
+#include "daemon/predecessors.h"
 #include "daemon/replacement.h"
 
 namespace lh {
@@ -38,34 +39,25 @@ std::string last_words_on(Socket& socket) {
 
 }  // namespace
 
-Lender::Lender(Daemon& daemon, Role role) : daemon_(daemon), role_(std::move(role)) {
+Lender::Lender(Daemon& daemon, Host& host, Role role)
+    : daemon_(daemon), host_(host), role_(std::move(role)) {
   ControlServer& control = daemon.control();
   control.handle("replace", {"pid"}, std::bind_front(&Lender::lend, this));
   control.handle("leave", {}, [this](const Json& /*request*/, const Reply& reply) {
     leave(reply);
     reply.send({{"leaving", true}});
   });
-  control.handle("superseded", {"address"}, [this](const Json& request, const Reply& reply) {
-    if (daemon_.lock() >= 0) throw UsageError("no process has taken this host's place");
-    log::info(
-        "the process in this host's place has later keys for a service, or has made it private, so "
-        "that ends here");
-    on_superseded(request.at("address"));
-    reply.send({{"ended", true}});
-  });
-  control.handle("occupied", {}, [this](const Json& /*request*/, const Reply& reply) {
-    reply.send({{"occupied", role_.occupied(daemon_.loop().now() - 2 * kOccupiedGap)}});
-  });
   control.handle("restart", {"if-needed"}, std::bind_front(&Lender::restart, this));
 }
 
 void Lender::refuse_changes(const std::string& why) {
-  daemon_.control().allow_only({"status", "list", "leave", "superseded", "occupied"},
-                               failure(kBeingReplaced, why));
+  daemon_.control().allow_only({"status", "list", "leave"}, failure(kBeingReplaced, why));
 }
 
 void Lender::lend(const Json& request, const Reply& reply) {
-  borrower_ = request.at("pid").get<int>();
+  const int pid = request.at("pid").get<int>();
+  answer_successors(reply);
+  borrower_ = pid;
   control_file_ = control_file_in(daemon_.lock());
   log::info("process {} is starting in this host's place", *borrower_);
   refuse_changes(fmt::format("process {} is starting in this host's place", *borrower_));
@@ -78,21 +70,54 @@ void Lender::lend(const Json& request, const Reply& reply) {
     reply.send(terms);
   }));
   daemon_.loop().hold_disk(true);
+  host_.loop_commons()->lent = true;
   reply.on_hangup(loan_.guard([this, reply] { take_back(reply); }));
+}
+
+void Lender::answer_successors(const Reply& borrower) {
+  successors_ =
+      std::make_unique<ControlServer>(daemon_.loop(), socket_for_successors(daemon_.state()));
+  successors_->handle("occupied", {}, [this](const Json& /*request*/, const Reply& reply) {
+    const Time since = daemon_.loop().now() - 2 * kOccupiedGap;
+    reply.send({{"occupied", host_.loop_commons()->places_occupied(since)}});
+  });
+  const auto compare = [this, borrower](const Json& later, const Reply& reply) {
+    if (!is_replaced()) throw UsageError("no process has taken this host's place");
+    // That request comes by another connection, and may be unread yet.
+    leave(borrower);
+    const auto parsed = parse_address(later.at("address").get<std::string>());
+    const auto* key = std::get_if<ServiceKey>(&parsed);
+    const auto name = key != nullptr ? host_.name_of(*key) : std::nullopt;
+    if (name && supersedes(later, access_to(host_, *name))) {
+      log::info(
+          "a newer process has later keys for a service, or has made it private, so that ends "
+          "here");
+      on_superseded(*name);
+    }
+    reply.send(Json::object());
+  };
+  successors_->handle("serving", {"address", "keys", "private"}, compare);
+}
+
+bool Lender::is_replaced() const {
+  return daemon_.lock() < 0 || control_file_in(daemon_.lock()) != control_file_;
 }
 
 void Lender::take_back(const Reply& borrower) {
   // This one was frozen, and its `leave` is unread. The folder may have a third owner by now.
-  if (control_file_in(daemon_.lock()) != control_file_) return leave(borrower);
+  if (is_replaced()) return leave(borrower);
   log::warning("process {} ended before it took this host's place, so this one goes on",
                *borrower_);
   loan_.renew();
   borrower_.reset();
   daemon_.loop().hold_disk(false);
+  host_.loop_commons()->lent = false;
+  successors_.reset();
   daemon_.control().allow_all();
 }
 
 void Lender::leave(const Reply& borrower) {
+  if (daemon_.lock() < 0) return;
   if (!borrower_) throw UsageError("no process is starting in this host's place");
   const int pid = *std::exchange(borrower_, std::nullopt);
   loan_.renew();

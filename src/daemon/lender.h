@@ -2,6 +2,7 @@
 
 #include "daemon/daemon.h"
 #include "runtime/own_program.h"
+#include "service/host.h"
 
 // The running host's side of `serve --replace`. See docs/protocol/replace.md.
 namespace lh {
@@ -18,19 +19,20 @@ class Lender {
     std::function<bool()> needs_restart;
     // The state folder that its file names now.
     std::function<Path()> next_state;
-    // See LoopCommons::places_occupied.
-    std::function<std::vector<std::string>(Time since)> occupied;
   };
 
-  Lender(Daemon& daemon, Role role);
+  Lender(Daemon& daemon, Host& host, Role role);
 
   // Another process has taken its place, and it is about to drain.
   Callback<> on_replaced;
-  // After that: a later process has later keys for that address, or has made it private.
+  // After that: a later process has later keys for the service of that name, or has made it
+  // private.
   Callback<const std::string&> on_superseded;
 
  private:
   void lend(const Json& request, const Reply& reply);
+  void answer_successors(const Reply& borrower);
+  bool is_replaced() const;
   void take_back(const Reply& borrower);
   void leave(const Reply& borrower);
   void restart(const Json& request, const Reply& reply);
@@ -39,12 +41,15 @@ class Lender {
   void refuse_changes(const std::string& why);
 
   Daemon& daemon_;
+  Host& host_;
   Role role_;
   OwnProgram program_;
   // The process that has the folder on loan.
   std::optional<int> borrower_;
   // This host's control socket, as a file. The borrower's takes its place when that has succeeded.
   ino_t control_file_ = 0;
+  // See Predecessors.
+  std::unique_ptr<ControlServer> successors_;
   // A `restart` under way, and a socket that ends when the process that it started does.
   std::optional<Reply> restarting_;
   std::unique_ptr<Socket> started_;

@@ -10,6 +10,7 @@
 #include "base/log.h"
 #include "control/answer.h"
 #include "control/ask.h"
+#include "daemon/predecessors.h"
 
 namespace lh {
 namespace {
@@ -22,6 +23,7 @@ constexpr Duration kLongestTurn = 120s;
 // To read a service's keys, or to make them.
 constexpr Duration kStartForEach = 50ms;
 constexpr Duration kLookGap = 20ms;
+constexpr Duration kFeedGap = 500ms;
 // For one more service to catch up.
 constexpr Duration kLongestStandstill = 30s;
 // For services that were held back to publish, while the lender still serves them.
@@ -72,8 +74,7 @@ Json standing_of(Host& host) {
     // A lack of clients does not count, since the new lists apply only once it has succeeded.
     if (!running.sessions().ailment()) service.erase("unwell");
     service["settled"] = running.settled();
-    service["keys"] =
-        to_hex(hash("key generation", {running.identity().terms().generation.salt}).bytes);
+    service.update(access_to(host, service["name"]));
     service["passed"] = running.sessions().passed_checks();
   }
   return services;
@@ -92,30 +93,25 @@ Replacement::Replacement(SystemLoop& loop, Host& host, Loan& loan)
     const Json& was = before->second;
     Service& own = host.require(now["name"]);
     own.sessions().take_word(was.value("passed", std::vector<std::string>()));
-    const bool has_other_keys = was.value("keys", now["keys"]) != now["keys"];
-    // A lender that admits clients by no list would confirm revocations, and enforce none.
-    const bool turns_private = now["private"] == true && was.at("private") != true;
-    if (has_other_keys || turns_private) superseded_.push_back(before->first);
     // Its descriptor would shut the lender or its visitors out, or let strangers in.
-    if (has_other_keys || was.at("private") != now["private"] ||
+    if (supersedes(now, was) || was.at("private") != now["private"] ||
         was.contains("any_key") != now.contains("any_key")) {
       own.hold_back(true);
       held_back_.push_back(now["name"]);
     }
   }
-  lender_.on_answer = [this](const Json& answer) { take(answer); };
-  lender_.on_ended = [this] {
-    next_tick_.stop();
-    note_lender_left();
+  lender_.on_answer = [this](const Json& answer) {
+    if (answer.contains("leaving")) note_lender_left();
   };
+  lender_.on_ended = [this] { note_lender_left(); };
   next_look_.start(0s, [this] { look(); });
   tick();
 }
 
 void Replacement::tick() {
-  next_tick_.start(kOccupiedGap, [this] { tick(); });
-  if (watchdog_) watchdog_->feed(kLongestFreeze);
-  if (lender_.is_idle()) lender_.send({{"command", "occupied"}});
+  if (!watchdog_) return;
+  watchdog_->feed(kLongestFreeze);
+  next_tick_.start(kFeedGap, [this] { tick(); });
 }
 
 void Replacement::look() {
@@ -130,9 +126,7 @@ void Replacement::look() {
   }
   if (!watchdog_ && (behind == 0 || began >= deadline_)) {
     lender_.send({{"command", "leave"}});
-    told_to_leave_ = true;
-    for (const std::string& address : superseded_) tell_superseded(address);
-    return;
+    return on_dismissed();
   }
   if (behind == 0) {
     if (!commit()) return;
@@ -148,11 +142,6 @@ void Replacement::look() {
   next_look_.start(kLookGap + 10 * (loop_.now() - began), [this] { look(); });
 }
 
-void Replacement::tell_superseded(const std::string& address) {
-  if (!told_to_leave_) return superseded_.push_back(address);
-  lender_.send({{"command", "superseded"}, {"address", address}});
-}
-
 bool Replacement::commit() {
   if (!watchdog_) return true;
   try {
@@ -166,12 +155,6 @@ bool Replacement::commit() {
     if (Service* service = host_.find(name)) service->hold_back(false);
   }
   return true;
-}
-
-void Replacement::take(const Json& answer) {
-  for (const std::string& place : answer.value("occupied", std::vector<std::string>()))
-    host_.loop_commons()->record_of(place)->occupied = loop_.now();
-  if (answer.contains("leaving")) note_lender_left();
 }
 
 void Replacement::note_lender_left() {

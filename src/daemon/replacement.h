@@ -15,8 +15,6 @@ namespace lh {
 inline constexpr Duration kLongestFreeze = 30s;
 // The same before its loop runs, when it may be waiting for a transport.
 inline constexpr Duration kLongestStart = 60s;
-// How often it asks which backends the old one's visitors keep from answering a probe.
-inline constexpr Duration kOccupiedGap = 500ms;
 
 // A state folder, and what came with it if a running host lent it.
 struct Loan {
@@ -34,8 +32,8 @@ struct Loan {
 // waits, and borrows from whichever is left. `services` is how many are configured. Throws Error.
 Loan borrow_folder(const Path& state, std::size_t services);
 
-// Each service's health, whether it is `settled`, the checks that it has `passed`, and a name for
-// its `keys`.
+// Each service's health, whether it is `settled`, the checks that it has `passed`, and
+// `access_to` it.
 Json standing_of(Host& host);
 
 // Waits until this host does all that the lender did, and then tells that to leave.
@@ -47,12 +45,11 @@ class Replacement {
   // This host is stopping, so the lender must stay.
   void call_off() { next_look_.stop(); }
 
-  // The service has later keys or has turned private. The lender cannot revoke, so must end it.
-  void tell_superseded(const std::string& address);
-
   // Must put this host's control socket in place, which decides the replacement, or throw Error.
   Callback<> on_succeeded;
   Callback<std::string> on_failed;
+  // After the first: the lender is needed no more, and has been told so.
+  Callback<> on_dismissed;
   // After the first: the lender has heard of it, or has died. A frozen one may never do either.
   Callback<> on_lender_left;
 
@@ -60,7 +57,6 @@ class Replacement {
   void tick();
   void look();
   bool commit();
-  void take(const Json& answer);
   void note_lender_left();
 
   SystemLoop& loop_;
@@ -71,10 +67,8 @@ class Replacement {
   std::unique_ptr<Watchdog> watchdog_;
   // The lender's health, by each service's address.
   std::map<std::string, Json> before_;
-  // The names of the services that are held back, and the addresses of those with other keys.
+  // The names of the services that are held back.
   std::vector<std::string> held_back_;
-  std::vector<std::string> superseded_;
-  bool told_to_leave_ = false;
   std::size_t fewest_behind_ = SIZE_MAX;
   Time deadline_;
   Timer next_look_{loop_};

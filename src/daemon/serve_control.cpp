@@ -209,20 +209,17 @@ void HostControl::end(const std::string& name, std::string_view error, std::stri
   host_.remove(name);
 }
 
-void HostControl::end_superseded(const std::string& address) {
-  const auto parsed = parse_address(address);
-  const auto* key = std::get_if<ServiceKey>(&parsed);
-  const auto name = key != nullptr ? host_.name_of(*key) : std::nullopt;
-  if (!name) return;
-  Service& service = host_.require(*name);
-  service.sessions().bar_all();
+void HostControl::end_superseded(const std::string& name) {
+  Service* service = host_.find(name);
+  if (service == nullptr) return;
+  host_.bar_all(name);
   // The others must hear that it is leaving, or `revoke` would wait for its answer in vain.
-  if (!service.handed_over()) {
-    Timer& again = ending_.try_emplace(address, loop_).first->second;
-    return again.start(kHandOverPoll, [this, address] { end_superseded(address); });
+  if (!service->handed_over()) {
+    Timer& again = ending_.try_emplace(name, loop_).first->second;
+    return again.start(kHandOverPoll, [this, name] { end_superseded(name); });
   }
-  if (added_.contains(*name)) return end(*name, "failed", "the service's keys were superseded");
-  host_.remove(*name);
+  if (added_.contains(name)) return end(name, "failed", "the service's keys were superseded");
+  host_.remove(name);
 }
 
 void HostControl::remove(const Json& request, const Reply& reply) {

@@ -19,8 +19,8 @@ class HostControl {
 
   // Answers the `add` that waits for this service. False if its address is yet to be printed.
   bool reached(const std::string& name);
-  // Resets the streams of the service with that address, if there is one.
-  void end_superseded(const std::string& address);
+  // Resets the streams of the service of that name, if there is one.
+  void end_superseded(const std::string& name);
   bool is_ephemeral(const std::string& name) const;
   // The services that were added to last, for the process that replaces this one to `inherit`.
   Json bequest() const;
@@ -55,7 +55,7 @@ class HostControl {
   Host& host_;
   Path state_;
   std::map<std::string, Added> added_;
-  // By address, for the superseded services that have yet to hand over.
+  // By name, for the superseded services that have yet to hand over.
   std::map<std::string, Timer> ending_;
 };
 

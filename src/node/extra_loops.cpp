@@ -49,6 +49,9 @@ ExtraLoops::ExtraLoops(SystemLoop& loop, Host& first, const AccessSettings& acce
   loop.share_files_among(count + 1);
   while (threads_.size() < count) threads_.emplace_back(loop, count + 1, access);
   first.on_service_changed = [this](const std::string& name) { follow(name); };
+  first.on_barred = [this](const std::string& name) {
+    if (carried_.contains(name)) each([&](Node& node) { node.host()->bar_all(name); });
+  };
   first.origin().on_pins_changed = [this] {
     if (started_) share_pins();
   };

@@ -57,6 +57,9 @@ struct ServiceConfig {
   bool replaces = false;
 };
 
+// It admits clients by a list.
+bool is_private(const ServiceConfig& config);
+
 // 1 to 64 small letters, digits, '-' and '_': a name is also part of a file's name.
 bool is_service_name(std::string_view name);
 

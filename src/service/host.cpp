@@ -56,10 +56,6 @@ std::optional<std::string> complaint_in(const Json& service) {
   return std::nullopt;
 }
 
-bool is_private(const ServiceConfig& config) {
-  return config.clients && !admits_any_key(config.clients);
-}
-
 }  // namespace
 
 Host::Host(Loop& loop, const Options& options)
@@ -334,9 +330,6 @@ Service& Host::install(StoredService found) {
     entry.service->withdraw();
     entry.service.reset();
     on_service_changed(name);
-    on_superseded(found.identity->key());
-  } else if (entry.service && !is_private(entry.config) && is_private(found.config)) {
-    on_superseded(found.identity->key());
   }
   entry.clients->on_change = nullptr;
   entry.clients->configure(found, on_trial_);
@@ -350,6 +343,7 @@ Service& Host::install(StoredService found) {
     if (entry.config.precedence != Precedence::kStandby)
       (entry.config.shared ? shares_old_key_ : lost_guards_) = true;
   }
+  on_installed(name);
   return *entry.service;
 }
 

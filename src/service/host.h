@@ -58,6 +58,11 @@ class Host {
   }
   // Resets its streams. False if there is none of that name.
   bool remove(const std::string& name);
+  // See Sessions::bar_all.
+  void bar_all(const std::string& name) {
+    require(name).sessions().bar_all();
+    on_barred(name);
+  }
 
   // These change the clients of a private service, and call `done` once that is stored, unless the
   // service was given its key. They throw UsageError. See ClientKeeper.
@@ -107,8 +112,10 @@ class Host {
   Callback<const std::string&, const ServiceKey&> on_reachable;
   // It comes inside the call that removes the service.
   Callback<const std::string&, const ServiceKey&> on_removed;
-  // A reload has brought that service later keys or its retirement, or has made it private.
-  Callback<const ServiceKey&> on_superseded;
+  // That service has been started, or its keys and settings have been read again.
+  Callback<const std::string&> on_installed;
+  // It comes inside `bar_all`.
+  Callback<const std::string&> on_barred;
   // Before `on_reachable` and `on_removed`, and inside any call that configures the service.
   Callback<const std::string&> on_service_changed;
 

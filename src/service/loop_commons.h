@@ -70,6 +70,9 @@ class LoopCommons {
   void remove_instance(const wire::InstanceId& id);
   bool has_instance(const wire::InstanceId& id) const;
 
+  // Another process has the state folder, for now or for good.
+  std::atomic<bool> lent = false;
+
  private:
   mutable std::mutex mutex_;
   std::map<std::string, std::weak_ptr<BackendRecord>> records_;

@@ -1,6 +1,5 @@
 #include "service/service.h"
 
-#include "base/disk_hold.h"
 #include "base/log.h"
 #include "directory/instances.h"
 #include "service/other_hosts.h"
@@ -117,7 +116,7 @@ bool Service::has_descriptor() const {
 // that was replaced does not know who may read the descriptor now.
 bool Service::drains_alone() const {
   return stopping_ && !shut_ && sessions_.has_streams() && membership_.is_last() &&
-         origin_.roster().has_fixes() && !is_disk_held(origin_.loop());
+         origin_.roster().has_fixes() && !loops().lent;
 }
 
 Publisher::Options Service::publishing() {
@@ -246,7 +245,7 @@ void Service::follow_role() {
       close_seat_points();
       if (serving()) {
         log::warning("taking over a service: no better host with its key answers");
-      } else if (!is_disk_held(origin_.loop()) || !is_replaced()) {
+      } else if (!loops().lent || !is_replaced()) {
         log::warning("giving up a service to another host that has the same key");
       }
     } else if (!serving() && membership_.self().priority.preferred) {

@@ -1,9 +1,10 @@
 """What a host must still learn from, and tell to, the replaced processes that drain."""
 
+import signal
 from contextlib import suppress
 
 import pytest
-from harness import echo, eventually, known_issue, promised, run
+from harness import echo, eventually, run
 from harness.replicas import Replicas
 from test_health import host_one_worker, paused_upload, stays_well
 from test_replace import echoes, in_place
@@ -62,21 +63,47 @@ def test_a_revocation_binds_a_process_that_was_not_private(lab, network, client,
     assert club.first.wait() == 0
 
 
-@known_issue
-def test_a_revocation_binds_a_process_that_was_not_private_two_restarts_ago(lab, network, client):
+@pytest.mark.parametrize("frozen", [False, True])
+def test_a_revocation_binds_a_process_that_was_not_private_two_restarts_ago(
+    lab, network, client, frozen
+):
     club = Club(lab, network, client)
     second = club.replace()
     has_left(club.first)
+    if frozen:
+        club.first.signal(signal.SIGSTOP)
     club.replace()
     assert second.wait() == 0
+    assert frozen or club.is_served()
     club.admit("private")
     assert club.host.ask("reload")["reloaded"]
+    club.first.signal(signal.SIGCONT)
     club.revoke()
-    with promised():
-        assert not club.is_served()
+    assert not club.is_served()
+    assert club.first.wait() == 0 and not list(club.first.state.glob("replaced-*"))
 
 
-@known_issue
+def test_a_start_after_a_crash_finds_the_process_that_still_drains(lab, network, client):
+    club = Club(lab, network, client)
+    second = club.replace()
+    has_left(club.first)
+    second.kill()
+    assert club.is_served()
+    club.admit("private")
+    club.replace()
+    assert club.first.wait() == 0 and not club.is_served()
+
+
+def test_the_socket_of_a_replaced_process_that_was_killed_is_removed(lab, network, client):
+    club = Club(lab, network, client)
+    club.replace()
+    has_left(club.first)
+    club.first.kill()
+    (left,) = club.first.state.glob("replaced-*")
+    club.replace()
+    assert not left.exists()
+
+
 def test_an_upload_fails_no_health_check_after_a_second_restart(lab, network, client):
     host, server, _ = host_one_worker(lab, network, "--drain=10m")
     ports = {80: f"127.0.0.1:{server.args[-1]}"}
@@ -86,5 +113,4 @@ def test_an_upload_fails_no_health_check_after_a_second_restart(lab, network, cl
             host = lab.host(network, ports, "--health=80=/health", "--replace", state=old.state)
             has_left(old)
         assert old.wait() == 0
-        with promised():
-            stays_well(host)
+        stays_well(host)

@@ -1,0 +1,90 @@
+#include "daemon/predecessors.h"
+
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/log.h"
+
+namespace lh {
+namespace {
+
+constexpr std::string_view kPrefix = "replaced-";
+constexpr std::string_view kSuffix = ".sock";
+
+}  // namespace
+
+Path socket_for_successors(const Path& state) {
+  return state / fmt::format("{}{:08x}{}", kPrefix, Random()() & UINT32_MAX, kSuffix);
+}
+
+Json access_to(Host& host, const std::string& name) {
+  const Identity& identity = host.require(name).identity();
+  return {{"address", format_address(identity.key())},
+          {"keys", to_hex(hash("key generation", {identity.terms().generation.salt}).bytes)},
+          {"private", is_private(host.config_of(name))}};
+}
+
+bool supersedes(const Json& later, const Json& earlier) {
+  // 0.4.0 does not name its keys.
+  return earlier.value("keys", later.at("keys")) != later.at("keys") ||
+         (later.at("private") == true && earlier.at("private") != true);
+}
+
+Predecessors::Predecessors(Loop& loop, Host& host, const Path& state) : loop_(loop), host_(host) {
+  for (const Path& socket : std::filesystem::directory_iterator(state)) {
+    const std::string name = socket.filename();
+    if (!name.starts_with(kPrefix) || !name.ends_with(kSuffix)) continue;
+    const auto process = processes_.emplace(processes_.end());
+    process->dial = Socket::connect(
+        loop, socket, std::bind_front(&Predecessors::connected, this, process, socket));
+  }
+}
+
+void Predecessors::connected(Place process, const Path& socket, std::error_code error) {
+  if (error) {
+    if (error == std::errc::connection_refused) {
+      unlink(socket.c_str());  // Its process was killed.
+    } else if (error != std::errc::no_such_file_or_directory) {
+      log::warning("cannot reach the replaced process at {}: {}", socket.string(), error.message());
+    }
+    processes_.erase(process);
+    return;
+  }
+  LenderLink& link = process->link.emplace(std::move(process->dial));
+  link.on_answer = [this](const Json& answer) {
+    for (const std::string& place : answer.value("occupied", std::vector<std::string>()))
+      host_.loop_commons()->record_of(place)->occupied = loop_.now();
+  };
+  link.on_ended = [this, process] { processes_.erase(process); };
+  tell(*process, host_.names());
+  ask();
+}
+
+void Predecessors::take_place() {
+  if (std::exchange(in_place_, true)) return;
+  for (Process& process : processes_) tell(process, host_.names());
+  host_.on_installed = lifetime_.guard([this](const std::string& name) {
+    for (Process& process : processes_) tell(process, {name});
+  });
+}
+
+// The other compares, so that one that is frozen finds the news waiting when it wakes.
+void Predecessors::tell(Process& process, const std::vector<std::string>& services) {
+  if (!in_place_ || !process.link) return;
+  for (const std::string& name : services) {
+    Json request = access_to(host_, name);
+    request["command"] = "serving";
+    process.link->send(request);
+  }
+}
+
+void Predecessors::ask() {
+  if (!processes_.empty()) next_question_.start(kOccupiedGap, [this] { ask(); });
+  for (Process& process : processes_) {
+    if (process.link && process.link->is_idle()) process.link->send({{"command", "occupied"}});
+  }
+}
+
+}  // namespace lh

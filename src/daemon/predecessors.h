@@ -1,0 +1,49 @@
+#pragma once
+
+#include <list>
+
+#include "daemon/lender_link.h"
+#include "service/host.h"
+
+// A host's dealings with the replaced processes that still drain. See docs/protocol/replace.md.
+namespace lh {
+
+// How often it asks which backends their visitors keep from answering a probe.
+inline constexpr Duration kOccupiedGap = 500ms;
+
+// A new name for the socket by which every later host of that folder finds this process.
+Path socket_for_successors(const Path& state);
+
+// A service's `address`, a name for its `keys`, and whether it is `private`.
+Json access_to(Host& host, const std::string& name);
+// Whether a process that serves on the earlier terms would miss or ignore a revocation.
+bool supersedes(const Json& later, const Json& earlier);
+
+// It finds them in the state folder, so none is lost when a process between them ends or crashes.
+class Predecessors {
+ public:
+  Predecessors(Loop& loop, Host& host, const Path& state);
+
+  // This host has the folder for good. From now on they hear of the access to each of its services.
+  void take_place();
+
+ private:
+  struct Process {
+    std::unique_ptr<Socket> dial;
+    std::optional<LenderLink> link;
+  };
+  using Place = std::list<Process>::iterator;
+
+  void connected(Place process, const Path& socket, std::error_code error);
+  void tell(Process& process, const std::vector<std::string>& services);
+  void ask();
+
+  Loop& loop_;
+  Host& host_;
+  std::list<Process> processes_;
+  bool in_place_ = false;
+  Timer next_question_{loop_};
+  Lifetime lifetime_;
+};
+
+}  // namespace lh
