@@ -44,5 +44,3 @@ A stranger can take a visible relay off the network, which moves seats and point
 **Test.** `QuotaTest.*` checks every window of 70 days. In `test_slow_relays.py`, `test_a_busy_seat_keeps_to_its_quota` used to scale ten seconds up to a month, which no cure but pacing could pass. It now starts
 a seat near the end of its quota, under the same load, and requires that not a byte more is carried, even after a crash. `test_a_visitor_who_spends_a_guards_quota_does_not_move_the_host` is its opposite,
 and `test_a_guard_takes_nothing_from_strangers_past_its_quota` is expected to fail.
-
-**Also open,** with no test. A model tester found that one start under a fast clock still wipes the count, if it ends within about 20 s, before the time is confirmed. Untried: let a confirmed time go below the file's last day.

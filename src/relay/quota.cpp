@@ -55,8 +55,8 @@ Quota::Quota(Scheduler& scheduler, const Links::Traffic& traffic, std::uint64_t 
       days_(read_days(file)),
       counted_(on_the_wire(traffic)) {
   // The clock may be years behind, or have been ahead at the last start.
-  if (!days_.empty()) least_start_date_ = std::chrono::days(days_.rbegin()->first);
-  start_date_ = std::max(start_date_, least_start_date_);
+  if (!days_.empty())
+    start_date_ = std::max<Duration>(start_date_, std::chrono::days(days_.rbegin()->first));
   review();
 }
 
@@ -80,8 +80,7 @@ std::uint64_t Quota::used() const {
 }
 
 void Quota::correct_date(WallTime confirmed) {
-  const Duration start = std::max<Duration>(
-      confirmed.time_since_epoch() - (scheduler_.now() - started_), least_start_date_);
+  const Duration start = confirmed.time_since_epoch() - (scheduler_.now() - started_);
   if (start_date_ < start + 24h) return;
   start_date_ = start;
   const std::int64_t day = today();

@@ -23,7 +23,7 @@ class Quota {
   std::uint64_t used() const;
   // Once true, it stays so until there is room for a day at the steady rate.
   bool spent() const { return spent_; }
-  // Takes back the days that a wall clock skipped which was ahead at the start.
+  // Takes back the days that a wall clock skipped which was ahead at this start, or an earlier one.
   void correct_date(WallTime confirmed);
   // Every second.
   Callback<> on_count;
@@ -43,8 +43,6 @@ class Quota {
   // The time since 1970 at `started_`. The wall clock is read only once, so that its jumps neither
   // wipe the count nor keep it from ageing.
   Duration start_date_ = scheduler_.wall().time_since_epoch();
-  // The file's last day.
-  Duration least_start_date_{};
   const Time started_ = scheduler_.now();
   // What went before this was made is not counted, since its days are unknown.
   std::uint64_t counted_;

@@ -119,6 +119,19 @@ TEST_F(QuotaTest, AStartWithTheClockAheadWipesNothingOnceTheNetworkTellsTheDate)
   EXPECT_EQ(quota_->used(), kMost * 6 / 5);
 }
 
+TEST_F(QuotaTest, NorDoesAStartThatEndsBeforeTheNetworkHasToldIt) {
+  restart();
+  traffic_.received = kMost / 2;
+  scheduler_.advance(1s);
+  scheduler_.wall_at_start += 365 * 24h;
+  restart();
+  traffic_.received = 500;
+  scheduler_.wall_at_start -= 365 * 24h;
+  restart();
+  quota_->correct_date(scheduler_.wall());
+  EXPECT_EQ(quota_->used(), kMost * 3 / 5 + 600);
+}
+
 TEST_F(QuotaTest, AMonthThatTheNetworkConfirmsHasPassed) {
   restart();
   traffic_.received = kMost;
