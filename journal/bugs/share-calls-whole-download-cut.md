@@ -8,7 +8,7 @@
 
 **Fix.** It waits a minute, as any stream does for a path.
 
-**What failed.** At first the stream counted as an open file meanwhile. A model tester's server that never closed then made a client with 1,024 files `client_full`. Such a server can still do that by answered uploads, which have no limit.
+**What failed.** At first the stream counted as an open file meanwhile. A model tester's server that never closed then made a client with 1,024 files `client_full`. [Answered uploads](unclosed-answers-fill-client.md) did the same.
 
 **Rejected.** With no limit, a server that never closes would keep a stream for every request.
 

@@ -25,6 +25,7 @@ class Proxy::Caller {
     dialect_->use(proxy.books_.try_emplace(user, proxy.options_.next_number).first->second);
     if (proxy.options_.names_for) dialect_->names = proxy.options_.names_for(user);
     dialect_->reuse.scheduler = &proxy.loop_;
+    dialect_->reuse.unread_body = proxy.unread_body_;
     dialect_->reuse.keep = proxy.lifetime_.guard([&proxy, user](std::unique_ptr<Pipe> kept) {
       const auto next = proxy.callers_.emplace(proxy.callers_.end(), proxy, std::move(kept), user);
       next->start_again(next);

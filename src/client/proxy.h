@@ -41,6 +41,7 @@ class Proxy {
 
   Loop& loop_;
   OpenFiles& files_;
+  const std::shared_ptr<void> unread_body_ = std::make_shared<char>();
   MakeDialect make_dialect_;
   Connect connect_;
   Options options_;

@@ -61,6 +61,8 @@ class Dialect {
     std::function<void(std::unique_ptr<Pipe>)> keep;
     // Or to this, after a last answer that a reset must not overtake.
     std::function<void(std::unique_ptr<Pipe>)> dismiss;
+    // Held by each answered request whose body the service may yet read, to count them.
+    std::weak_ptr<void> unread_body;
     // It has carried one before.
     bool is_kept = false;
   };

@@ -16,6 +16,7 @@ using Stage = HttpMessage::Stage;
 constexpr std::size_t kMostAtOnce = std::size_t{64} << 10;
 // A service's end can wait behind its other streams, or for a new path, which takes under this.
 constexpr Duration kLatestEnd = 1min;
+constexpr long kMostUnreadBodies = 4096;
 constexpr unsigned kSwitchingProtocols = 101;
 constexpr unsigned kFirstNonSuccess = 300;
 
@@ -81,6 +82,7 @@ Transfer HttpExchange::read(MutableBytes into) {
   if (websocket_) return got;
   request_is_cut_ = got.status == Transfer::kEnded && request_.stage() != Stage::kComplete;
   if (request_is_cut_) return {Transfer::kFailed};
+  if (got.status == Transfer::kEnded && !std::exchange(has_hung_up_, true)) dismiss_if_over();
   if (got.status != Transfer::kDone) return got;
   take_request(into.first(got.size));
   if (request_.stage() == Stage::kMalformed) return {Transfer::kFailed};
@@ -155,6 +157,14 @@ void HttpExchange::end_response() {
   await_delivery();
 }
 
+// Its file must not wait for a service that never closes.
+void HttpExchange::dismiss_if_over() {
+  if (!has_hung_up_ || !shut_ || response_.stage() != Stage::kComplete || !reuse_.dismiss) return;
+  keeping_ = true;
+  reuse_.keep = reuse_.dismiss;
+  timer_.emplace(*reuse_.scheduler).start(0s, [this] { await_delivery(); });
+}
+
 void HttpExchange::await_delivery() {
   switch (application_->delivery()) {
     case Delivery::kPending:
@@ -168,11 +178,11 @@ void HttpExchange::await_delivery() {
 }
 
 // Something must bound the streams that a service leaves open. It may read a body for any time
-// after its answer, so such a stream goes on counting as a file. Any other has nothing left to do.
+// after its answer, so such streams are bounded by number. Any other has nothing left to do.
 void HttpExchange::give_back() {
-  if (has_body_) {
+  if (has_body_ && reuse_.unread_body.use_count() < kMostUnreadBodies) {
     timer_->stop();
-    hold(application_->give_up_file());
+    hold(reuse_.unread_body.lock());
   } else {
     timer_->start(kLatestEnd, [this] { on_reset_(); });
   }
@@ -199,7 +209,10 @@ Delivery HttpExchange::delivery() const {
 void HttpExchange::shut_down_writing() {
   if (std::exchange(shut_, true)) return;
   response_.take_end();
-  if (response_.stage() == Stage::kComplete) return application_->shut_down_writing();
+  if (response_.stage() == Stage::kComplete) {
+    application_->shut_down_writing();
+    return dismiss_if_over();
+  }
   if (on_reset_) on_reset_();
 }
 

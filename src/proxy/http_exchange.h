@@ -42,6 +42,7 @@ class HttpExchange final : public Pipe {
   HttpMessage::Next after_response() const;
   void leave_application();
   void end_response();
+  void dismiss_if_over();
   void await_delivery();
   void give_back();
   void release(const std::function<void(std::unique_ptr<Pipe>)>& owner);
@@ -62,9 +63,10 @@ class HttpExchange final : public Pipe {
   std::size_t taken_ = 0;
   bool websocket_ = false;
   bool shut_ = false;
-  // The whole response has been written, and the connection is to be kept. To the stream, the
-  // application has closed cleanly.
+  // The whole response has been written, and the connection goes back to the proxy. To the stream,
+  // the application has closed cleanly.
   bool keeping_ = false;
+  bool has_hung_up_ = false;
   bool request_is_cut_ = false;
   Task on_readable_;
   Task on_reset_;

@@ -70,7 +70,6 @@ class Pipe : public StreamSide {
 
   // Keeps that, in place of any other, until the pipe is destroyed.
   void hold(OpenFiles::Lease file) { file_ = std::move(file); }
-  OpenFiles::Lease give_up_file() { return std::move(file_); }
 
  private:
   OpenFiles::Lease file_;

@@ -115,7 +115,6 @@ def test_2000_connections_at_once_all_open(lab, network):
     assert [int(read_exactly(stream, 4)) for stream in streams] == list(range(2000))
 
 
-@known_issue
 @pytest.mark.parametrize(
     "method, body, headers",
     [("POST", b"a", {"Proxy-Connection": "keep-alive"}), ("GET", None, {})],
@@ -142,8 +141,7 @@ def test_a_server_that_answers_and_never_closes_does_not_fill_the_client(
                     got = response.getheader("Lanternhouse-Error") or response.read()
             except (OSError, HTTPException) as error:
                 got = error
-            with promised():
-                assert got == b"hi"
+            assert got == b"hi"
 
 
 def test_a_client_out_of_files_says_so_and_answers_status(lab, network):

@@ -145,7 +145,7 @@ struct HttpEnding : testing::Test {
     dismissed.reset();
     HttpProxy proxy;
     proxy.reuse = {&clock, [this](auto socket) { kept = std::move(socket); },
-                   [this](auto socket) { dismissed = std::move(socket); }, is_kept};
+                   [this](auto socket) { dismissed = std::move(socket); }, unread_body, is_kept};
     Heard heard = feed(proxy, request);
     auto application = std::make_unique<Application>(*this);
     application->hold(file);
@@ -158,6 +158,7 @@ struct HttpEnding : testing::Test {
 
   ManualScheduler clock;
   OpenFiles::Lease file = std::make_shared<char>();
+  std::shared_ptr<void> unread_body = std::make_shared<char>();
   std::string told;
   Delivery delivery = Delivery::kDone;
   bool was_reset = false;
@@ -188,14 +189,23 @@ TEST_F(HttpEnding, OnlyASuccessIsResetIfTheRestOfItsRequestIsLost) {
   }
 }
 
-TEST_F(HttpEnding, AnAnsweredUploadHasNoTimeLimitAndCountsAsAFile) {
+TEST_F(HttpEnding, AnAnsweredUploadHasNoTimeLimitAndTakesNoFile) {
   send(head("POST", std::string(kKeepAlive) + "Content-Length: 4\r\n") + "body");
   answer(202);
   ASSERT_TRUE(kept);
   kept.reset();
   clock.advance(1h);
   EXPECT_FALSE(was_reset);
-  EXPECT_EQ(file.use_count(), 2);
+  EXPECT_EQ(file.use_count(), 1);
+  EXPECT_EQ(unread_body.use_count(), 2);
+}
+
+TEST_F(HttpEnding, ServicesCannotKeepAnyNumberOfAnsweredUploads) {
+  const std::vector others(4096, unread_body);
+  send(head("POST", std::string(kKeepAlive) + "Content-Length: 4\r\n") + "body");
+  answer(202);
+  clock.advance(70s);
+  EXPECT_TRUE(was_reset);
 }
 
 TEST_F(HttpEnding, AServicesEndMayComeLateButNotNever) {
