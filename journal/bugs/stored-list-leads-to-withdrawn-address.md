@@ -14,4 +14,7 @@
 
 **Test.** `test_a_client_that_starts_does_not_go_to_an_address_withdrawn_meanwhile`, `ListFollower.AStoredListStaysUncheckedUntilATryHasLeftTheClient`.
 
-**Open.** A model tester changed the network every 5 s under a fetch of 8 s, which began again each time, and a visit waited 78 s. Untried: keep the old download too. `ListFollower.ChangesOfNetworkCanKeepANameWaiting` is expected to fail.
+**What failed.** A model tester found two faults of this fix. Each test was an expected failure first.
+
+- A fetch began again at each change of network, so a visit could wait for ever. It now goes on, and is repeated once if it fails: `ListFollower.ChangesOfNetworkKeepNoNameWaiting`.
+- Under `run`, the C library gave up on a name after 10 s. Its `resolv.conf` now allows for the wait: `test_a_lookup_under_run_waits_for_a_slow_list`. A resolver with limits of its own can still give up.

@@ -84,13 +84,8 @@ void ListFollower::end_all_waits() {
   for (const auto& [label, waiting] : unchecked_) end_waits(label, false);
 }
 
-void ListFollower::restart_checks() {
-  for (Fetch& fetch : fetches_) fetch.must_restart = is_unchecked(fetch.label);
-  restart_.start(0s, [this] {
-    for (auto fetch = fetches_.begin(); fetch != fetches_.end(); ++fetch) {
-      if (std::exchange(fetch->must_restart, false)) download(fetch);
-    }
-  });
+void ListFollower::doubt_checks() {
+  for (Fetch& fetch : fetches_) fetch.is_doubted = is_unchecked(fetch.label);
 }
 
 void ListFollower::end_waits(const std::string& label, bool is_checked) {
@@ -114,8 +109,11 @@ ListFollower::Fetch& ListFollower::start(const std::string& label, const Service
 
 void ListFollower::download(std::list<Fetch>::iterator fetch) {
   fetch->download = download_(fetch->publisher, [this, fetch](auto result) {
-    if (auto* failure = std::get_if<ListFailure>(&result))
-      failure->is_cut_off |= fetch->must_restart;
+    auto* failure = std::get_if<ListFailure>(&result);
+    if (failure != nullptr && std::exchange(fetch->is_doubted, false)) {
+      if (!std::exchange(fetch->is_repeat, true)) return download(fetch);
+      failure->is_cut_off = true;
+    }
     const Fetch ended = std::move(*fetch);
     fetches_.erase(fetch);
     finish(ended, result);

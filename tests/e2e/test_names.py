@@ -216,14 +216,12 @@ def test_a_first_fetch_that_a_sleep_interrupts_begins_again(lab, network, sites)
     assert client.get("tips.paper.lantern") == b"new"
 
 
-@known_issue
 def test_a_lookup_under_run_waits_for_a_slow_list(lab, network, sites):
     with ThreadPoolExecutor(1) as pool, during_first_fetch(lab, network, sites) as client:
         words = ["run", "--state", client.state, "getent", "ahostsv4", "tips.paper.lantern"]
         lookup = pool.submit(run, *words, status=None)
         wait([lookup], timeout=25)
-    with promised():
-        assert lookup.result().returncode == 0
+    assert lookup.result().returncode == 0
 
 
 @known_issue

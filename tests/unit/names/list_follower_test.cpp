@@ -1,7 +1,6 @@
 #include "names/list_follower.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <set>
 
@@ -92,8 +91,24 @@ TEST(ListFollower, AStoredListStaysUncheckedUntilATryHasLeftTheClient) {
   EXPECT_EQ(reader.fetches.size(), tries);
 }
 
-// A known issue: the promise is expected to fail.
-TEST(ListFollower, ChangesOfNetworkCanKeepANameWaiting) {
+TEST(ListFollower, ATryThatFailsAfterAChangeOfNetworkIsRepeated) {
+  Reader reader;
+  ASSERT_EQ(reader.follow(), "ok");
+  reader.takes = 8s;
+  reader.answer = ListFailure{"timeout"};
+  reader.start();
+  bool is_told = false;
+  reader.lists->after_next_try("paper", [&] { is_told = true; });
+  reader.lists->doubt_checks();
+  reader.scheduler.advance(9s);
+  EXPECT_FALSE(is_told);
+  reader.lists->doubt_checks();
+  reader.scheduler.advance(9s);
+  EXPECT_TRUE(is_told);
+  EXPECT_TRUE(reader.lists->is_unchecked("paper"));
+}
+
+TEST(ListFollower, ChangesOfNetworkKeepNoNameWaiting) {
   Reader reader;
   ASSERT_EQ(reader.follow(), "ok");
   reader.takes = 8s;
@@ -102,9 +117,9 @@ TEST(ListFollower, ChangesOfNetworkCanKeepANameWaiting) {
   reader.lists->after_next_try("paper", [&] { is_told = true; });
   for (int change = 0; change < 20; ++change) {
     reader.scheduler.advance(5s);
-    reader.lists->restart_checks();
+    reader.lists->doubt_checks();
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_told), "is_told");
+  EXPECT_TRUE(is_told);
 }
 
 TEST(ListFollower, NobodyWaitsForAListThatIsDropped) {
