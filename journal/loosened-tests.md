@@ -7,7 +7,7 @@ These are the verdicts of a model checker who wrote none of them. They come from
 | Test or promise | Verdict |
 |---|---|
 | An error within 8 s for a silent host: the promise, three tests of `VisitTest` and a row of `Verdict.Table` | **Looser:** 15 s while the host's circuits stand. It is [the price of serving a host that pauses](bugs/short-absence-fails-visits.md). The 8 s is now a known issue, with its own test |
-| The promise on revocations, which excepts a host that was given up | As strict. 0.4.0 also excepted every host that had not confirmed, and needed no flag for it. But `--forget-silent` gives up all silent hosts, and its answer names none |
+| The promise on revocations, which excepts a host that was given up | As strict. 0.4.0 also excepted every host that had not confirmed, and needed no flag for it. |
 | The promises on `refused` and on a client's state | Narrower in words. They now say what the product already did. Stored names are a known issue |
 | The promises on a second host, on `reachable` and on draining; the simulation's check `errors` | Stricter |
 | `test_a_fetch_outlasts_the_redials…`, an expected failure, from 1,000 packets a second to 700 | The old case had lost its test. **Restored** as a plain one: 24 seeds of 24 pass |
@@ -32,7 +32,7 @@ These are the verdicts of a model checker who wrote none of them. They come from
 | `test_a_vote_on_the_cap…` | bce0dade | Restored: a vote raises a weight again, though not past the default cap. 20 runs of 20 pass |
 | `GuardsInUse.AStatedCapacityIsSpread…` | 45995111 | The old test was wrong, since it hung on one seed. Today three of five must meet its 1.3 s. They take 1.05 to 1.15 s |
 | `OwnKeys.AHostThatLearns…` | 9f6b8c48 | The old test was wrong: it asked before a knock could arrive. Tried again, it fails in one way of four |
-| Two tests of `test_early_data.py` | b73ff34f | **Still looser.** The old ones hung on a race, but these would pass if requests hardly ever went early |
+| Two tests of `test_early_data.py` | b73ff34f | The old ones hung on a race, but these would pass if requests hardly ever went early. So `EarlyRequests.AllGoEarlyOnACalmNetwork` asks eight of eight, in the simulation |
 | `SlowGuard.…MarkedDownAgainAndAgain` | c51b0679 | As strict: more seeds make an expected failure harder to clear. Two of the first 24 fail, as the known issue says |
 | `test_a_busy_seat_keeps_to_its_quota` | 2905383b | The old test was wrong: a quota is a sum, not a rate. That a guard passes its quota is a known issue |
 | Two tests of a replaced host in `test_winding_down.py` | 3975b34e, e0fa6bfd | The old ones became wrong. A descriptor lists a standby too, and a session may resume at its own host |
