@@ -106,6 +106,8 @@ std::string describe_revocation(const Json& answer) {
   for (const Json& instance : answer.at("unconfirmed"))
     lines +=
         fmt::format("\nunconfirmed: instance {} has not answered", instance.get<std::string>());
+  for (const std::string& host : answer.value("forgotten", std::vector<std::string>()))
+    lines += fmt::format("\nforgotten: host {}, which may serve the client if it returns", host);
   return lines;
 }
 

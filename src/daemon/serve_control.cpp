@@ -53,6 +53,7 @@ ClientDecisions decisions_in(const Json& bequest) {
 
 Json revocation_outcome(const std::string& client, const RevocationReach& reach) {
   Json outcome{{"revoked", client}, {"unconfirmed", reach.unconfirmed}};
+  if (!reach.forgotten.empty()) outcome["forgotten"] = reach.forgotten;
   std::vector<std::string> unknown;
   unknown.reserve(reach.unconfirmed.size() + 1);
   for (const std::string& id : reach.unconfirmed)

@@ -46,7 +46,7 @@ struct ClientDecisions {
   std::optional<KeyGeneration> generation;
   // Other hosts' revocations up to this stamp came under earlier keys, and so may be a thief's.
   std::uint32_t doubted_until = 0;
-  // The other hosts that it has ever met.
+  // This host, and all that it has ever met.
   Hosts hosts;
   // The runs that the operator has given up, which a descriptor may still list. Oldest first.
   std::vector<InstanceId> given_up;

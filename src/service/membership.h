@@ -138,8 +138,8 @@ class Membership {
     bool empty() const { return instances.empty() && hosts.empty(); }
   };
   Unconfirmed unconfirmed() const { return unconfirmed_since(revoked_at_); }
-  // Takes the other hosts of which no instance answers to be gone for good.
-  void forget_silent_hosts();
+  // Takes the other hosts of which no instance answers to be gone for good, and returns them.
+  Hosts forget_silent_hosts();
 
   // One that stands by leaves the descriptor to those that serve, unless all are stuck, so that its
   // list of clients, which may be an old one, shuts nobody out.

@@ -116,16 +116,19 @@ Membership::Unconfirmed Membership::unconfirmed_since(Edition edition) const {
   return missing;
 }
 
-void Membership::forget_silent_hosts() {
+Hosts Membership::forget_silent_hosts() {
   for (const auto& [id, sibling] : siblings_) {
     if (sibling.liveness == Liveness::kSilent) record_->set_given_up(id, true);
   }
-  for (const std::uint32_t host : std::vector(record_->hosts())) {
+  Hosts silent = record_->hosts();
+  std::erase_if(silent, [this](std::uint32_t host) {
     const auto may_live = [&](const auto& held) {
       return held.first.host == host && !record_->is_given_up(held.first);
     };
-    if (std::ranges::none_of(siblings_, may_live)) record_->forget_host(host);
-  }
+    return record_->is_own_host(host) || std::ranges::any_of(siblings_, may_live);
+  });
+  for (const std::uint32_t host : silent) record_->forget_host(host);
+  return silent;
 }
 
 }  // namespace lh

@@ -149,6 +149,9 @@ void Service::configure(const Identity& identity, const ServiceConfig& config) {
   points_.set_most(most_points(config.clients));
   follow_health();
   follow_role();
+  // So that a host which is made from a copy of its keys knows of this one.
+  membership_.record().note_host(instance().host);
+  on_clients();
 }
 
 void Service::follow_clients() {

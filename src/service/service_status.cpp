@@ -26,10 +26,13 @@ Json describe(const InstanceId& id, const wire::Priority& priority, bool serving
 void Service::await_revocations(bool forget_silent,
                                 std::function<void(const RevocationReach&)> done) {
   siblings_.await_confirmations([this, forget_silent, done = std::move(done)](bool has_looked) {
-    // One that is cut off itself hears from nobody.
-    if (forget_silent && has_looked) membership_.forget_silent_hosts();
-    const Membership::Unconfirmed missing = membership_.unconfirmed();
     RevocationReach reach{.has_looked = has_looked};
+    // One that is cut off itself hears from nobody.
+    if (forget_silent && has_looked) {
+      for (const std::uint32_t host : membership_.forget_silent_hosts())
+        reach.forgotten.push_back(to_hex(wire::encode(host)));
+    }
+    const Membership::Unconfirmed missing = membership_.unconfirmed();
     for (const InstanceId& id : missing.instances) reach.unconfirmed.push_back(in_hex(id));
     for (const std::uint32_t host : missing.hosts)
       reach.unconfirmed.push_back(to_hex(wire::encode(host)));

@@ -198,7 +198,7 @@ class Newsroom:
         self.start_nginx(root, site)
         shutil.copytree(self.state / "keys", root / "host/state/keys")
         files = {file.name: file.stat().st_mode & 0o777 for file in root.glob("host/state/keys/*")}
-        names = ["tips.signing", "ssh.key", "ssh.clients", "ssh.revoked"]
+        names = ["tips.signing", "ssh.key", "ssh.clients", "ssh.revoked", "ssh.hosts"]
         assert files == dict.fromkeys(names, 0o600)
         self.guide.words["/etc/"] = f"{root}/etc/"
         self.guide.run("A second host")

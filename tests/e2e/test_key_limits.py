@@ -38,7 +38,6 @@ def test_a_plain_check_fails_at_a_host_with_superseded_keys(lab, network, client
         assert client.ask("check", address).get("error") == "other_keys"
 
 
-@known_issue
 def test_a_revocation_at_a_copy_of_keys_holds_at_the_host_that_they_came_from(lab, network, client):
     backend = Origin(lab, "a").backend
     original = lab.host(network, {80: backend}, "--private")
@@ -56,8 +55,10 @@ def test_a_revocation_at_a_copy_of_keys_holds_at_the_host_that_they_came_from(la
     original.start()
     assert original.address == address
     served = visit(client, address).by
-    with promised():
-        assert revoke.returncode != 0 or not served
+    assert revoke.returncode != 0 or not served
+    gone = original.status()["services"][0]["instance"][:8]
+    words = ["service", "revoke", "default", "alice", "--forget-silent", "--state", spare.state]
+    assert f"forgotten: host {gone}" in run(*words).stdout
 
 
 @known_issue
