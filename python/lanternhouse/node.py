@@ -67,14 +67,16 @@ class Node:
 
     async def _close(self) -> bool:
         ending = self._events.ending
+        self._events.tell()
         with suppress(TimeoutError):
             async with asyncio.timeout(_LONGEST_ENDING):
                 for stream in list(ending):
                     await self._events.until(stream, lambda: stream not in ending)
+        is_unfinished = bool(ending)
         self._events.stop()
         try:
             await asyncio.to_thread(c.lh_node_close, self._handle)
-            return not (ending or self._events.lost)
+            return not (is_unfinished or self._events.lost)
         except (ResetError, InDoubtError):
             return False
         finally:

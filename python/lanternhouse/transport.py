@@ -4,6 +4,7 @@ import asyncio
 import ctypes
 from asyncio.base_events import _SendfileFallbackProtocol  # type: ignore[attr-defined]
 from asyncio.constants import _SendfileMode
+from asyncio.sslproto import SSLProtocol
 from asyncio.transports import _FlowControlMixin
 from collections import deque
 from contextlib import ExitStack, suppress
@@ -181,7 +182,7 @@ class Transport(_FlowControlMixin):
             self._unsent[0] = block[size:]
             if size == len(block):
                 self._unsent.popleft()
-        is_ending = self._unsent and (self._closing or self._wrote_end)
+        is_ending = self._is_tls_closing() or self._unsent and (self._closing or self._wrote_end)
         (self._events.ending.add if is_ending else self._events.ending.discard)(self._handle)
         low, high = self._limits
         if self._protocol_paused != (self._unsent_size > (low if self._protocol_paused else high)):
@@ -190,6 +191,13 @@ class Transport(_FlowControlMixin):
         if self._closing and not self._unsent and not self._lost:
             c.lh_close(self._handle)
             self._lose(None)
+
+    def _is_tls_closing(self) -> bool:
+        """TLS closes this transport only once its peer has answered."""
+        if not isinstance(self._protocol, SSLProtocol) or self._lost:
+            return False
+        inner = self._protocol._app_transport
+        return inner is not None and inner.is_closing()
 
     def _end(self) -> int:
         return int(c.lh_shutdown(self._handle))
@@ -218,7 +226,8 @@ class Transport(_FlowControlMixin):
     def _lose(self, error: Exception | None) -> None:
         if self._lost:
             return
-        has_ended = self._closing or self._wrote_end
+        # After a loss, TLS does not pass its program's close on.
+        has_ended = self._closing or self._wrote_end or isinstance(self._protocol, SSLProtocol)
         self._lost = self._closing = True
         self._error = error
         self._events.ending.discard(self._handle)
@@ -234,6 +243,9 @@ class Transport(_FlowControlMixin):
         self._events.tell(self._handle)
 
     def _count_loss(self) -> None:
+        # The library itself judges the streams of a node that closes.
+        if isinstance(self._error, ClosedError):
+            return
         if self._error and max(self._delivered, self._reported) < self._written:
             self._events.lost.add(self._handle)
 

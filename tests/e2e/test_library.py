@@ -33,6 +33,11 @@ def test_both_ends_of_a_stream_start_tls(lab, network):
     python_check(lab.folder("app"), network.file, "tls")
 
 
+@pytest.mark.parametrize("check", ["close_behind_tls", "close_at_once"])
+def test_a_closing_python_node_tells_whether_all_was_read(lab, network, check):
+    python_check(lab.folder("app"), network.file, check)
+
+
 def test_a_flush_keeps_up_with_a_writer_and_a_closing_node_sends_the_rest(lab, network):
     python_check(lab.folder("app"), network.file, "endings")
 

@@ -110,13 +110,18 @@ async def sendfile():
         await flushing
 
 
-async def tls():
+def tls_contexts():
     server, client = map(ssl.SSLContext, (ssl.PROTOCOL_TLS_SERVER, ssl.PROTOCOL_TLS_CLIENT))
     for context in (server, client):
         # These ciphers need no certificate.
         context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
         context.maximum_version = ssl.TLSVersion.TLSv1_2
         context.set_ciphers("AECDH+AES:@SECLEVEL=0")
+    return server, client
+
+
+async def tls():
+    server, client = tls_contexts()
     async with Node("a", "network.toml") as host, Node("b", "network.toml") as visitor:
         listener = await listen(host)
         reader, writer = await dial(visitor, listener.address)
@@ -132,6 +137,42 @@ async def tls():
         assert await reader.read() == b"answer"
         writer.close()
         await asyncio.gather(writer.wait_closed(), far_writer.wait_closed())
+
+
+async def close_behind_tls():
+    server, client = tls_contexts()
+    async with Node("a", "network.toml") as host, Node("b", "network.toml") as visitor:
+        listener = await listen(host)
+        _, writer = await dial(visitor, listener.address)
+        _, far_writer = await listener.accept()
+        await asyncio.gather(far_writer.start_tls(server), writer.start_tls(client))
+        # More than the service takes ahead of its program, which reads nothing.
+        writer.write(bytes(20_000_000))
+        writer.close()
+        assert not await visitor.close()
+
+
+async def close_at_once():
+    async def take(listener):
+        reader, writer = await listener.accept()
+        await asyncio.sleep(0.5)
+        message = await reader.read()
+        writer.close()
+        return message
+
+    async with Node("a", "network.toml") as host, Node("b", "network.toml") as visitor:
+        listener = await listen(host)
+        taking = asyncio.create_task(take(listener))
+        _, writer = await dial(visitor, listener.address)
+        writer.write(b"one")
+        writer.write_eof()
+        closing = asyncio.create_task(visitor.close())
+        for _ in range(4):
+            await asyncio.sleep(0)
+        # The library has begun to close by then, and the service has not read.
+        time.sleep(0.2)
+        writer.transport.resume_reading()
+        assert await asyncio.gather(taking, closing) == [b"one", True]
 
 
 async def endings():
