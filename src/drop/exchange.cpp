@@ -64,13 +64,16 @@ void Exchange::read_body(const HttpMessage::BodySink& sink) {
   if (lower_case(request_.header("expect").value_or("")) == "100-continue") {
     send(bytes_of("HTTP/1.1 100 Continue\r\n\r\n"));
   }
-  request_.take(rest_, sink);
-  while (request_.stage() == Stage::kBody) request_.take(receive(), sink);
+  const auto take = [&](ByteSpan bytes) { rest_ = bytes.subspan(request_.take(bytes, sink)); };
+  take(rest_);
+  while (request_.stage() == Stage::kBody) take(receive());
   if (request_.stage() != Stage::kComplete) throw Cut();
 }
 
 void Exchange::send_head(unsigned status, std::uint64_t length, std::string_view headers) {
-  if (status < kFirstRefusal || only_asks_) ending_.accepted = received_;
+  // A second request is never read.
+  const std::size_t dropped = trimmed(text_of(rest_)).empty() ? 0 : rest_.size();
+  if (status < kFirstRefusal || only_asks_) ending_.accepted = received_ - dropped;
   send(bytes_of(fmt::format(
       "HTTP/1.1 {} {}\r\nContent-Length: {}\r\n{}"
       "Content-Security-Policy: default-src 'none'; style-src 'unsafe-inline'; form-action 'self'; "

@@ -69,7 +69,9 @@ void HttpExchange::leave_application() {
 void HttpExchange::take_request(ByteSpan bytes) {
   const std::size_t used = request_.take(bytes);
   append(to_service_, bytes.first(used));
-  if (used < bytes.size()) reuse_.keep = nullptr;
+  if (used == bytes.size()) return;
+  reuse_.keep = nullptr;
+  has_dropped_ = true;
 }
 
 Transfer HttpExchange::read(MutableBytes into) {
@@ -101,7 +103,9 @@ Transfer HttpExchange::write(ByteSpan bytes) {
     taken_ = std::min(bytes.size(), kMostAtOnce);
     translate(bytes.first(taken_));
   }
-  if (response_.stage() == Stage::kMalformed) return {Transfer::kFailed};
+  // Frames that came before the service had agreed would be missing.
+  const bool has_gap = websocket_ && has_dropped_;
+  if (response_.stage() == Stage::kMalformed || has_gap) return {Transfer::kFailed};
   while (const std::size_t judged = to_application_.size() - response_.unjudged()) {
     const Transfer put = application_->write(ByteSpan(to_application_).first(judged));
     if (put.status != Transfer::kDone) return put;

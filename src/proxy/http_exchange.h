@@ -62,6 +62,8 @@ class HttpExchange final : public Pipe {
   Bytes to_application_;
   std::size_t taken_ = 0;
   bool websocket_ = false;
+  // Bytes that followed the request.
+  bool has_dropped_ = false;
   bool shut_ = false;
   // The whole response has been written, and the connection goes back to the proxy. To the stream,
   // the application has closed cleanly.

@@ -1535,6 +1535,13 @@ def test_an_upload_that_receive_refuses_is_lost_and_its_refusal_arrives(lab, net
     assert process.returncode == 1
 
 
+def test_a_second_upload_on_one_connection_to_receive_is_lost(lab, network, client):
+    _, address = drops.start(lab, network, lab.folder("in"), "receive", "in")
+    process = command(lab, client, "connect", f"{address}:80")
+    answer = process.communicate(2 * b"PUT /a HTTP/1.1\r\nContent-Length: 1\r\n\r\na", PATIENCE)[0]
+    assert (answer.count(b"HTTP/1.1 2"), process.returncode) == (1, 1)
+
+
 def test_an_urgent_byte_leaves_no_gap_either_way(lab, network, client):
     def send(stream):
         for text, flags in (b"ab", 0), (b"X", socket.MSG_OOB), (b"cd", 0):

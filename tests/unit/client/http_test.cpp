@@ -200,6 +200,15 @@ TEST_F(HttpEnding, AnAnsweredUploadHasNoTimeLimitAndTakesNoFile) {
   EXPECT_EQ(unread_body.use_count(), 2);
 }
 
+TEST_F(HttpEnding, AWebSocketWhoseFirstBytesCameTooSoonIsReset) {
+  const std::string upgrade = "Connection: Upgrade\r\nUpgrade: websocket\r\n";
+  for (const std::string early : {"", "frame"}) {
+    send(head("GET", upgrade) + early);
+    const Transfer put = pipe->write(bytes_of("HTTP/1.1 101 So\r\n" + upgrade + "\r\n"));
+    EXPECT_EQ(put.status, early.empty() ? Transfer::kDone : Transfer::kFailed);
+  }
+}
+
 TEST_F(HttpEnding, ServicesCannotKeepAnyNumberOfAnsweredUploads) {
   const std::vector others(4096, unread_body);
   send(head("POST", std::string(kKeepAlive) + "Content-Length: 4\r\n") + "body");
