@@ -1,26 +1,34 @@
 #pragma once
 
+#include <list>
+
 #include "control/ask.h"
 #include "crypto/signing.h"
 
 namespace lh {
 
-// Asks whichever client runs in `state` where a name leads, one name at a time. While none
-// answers, it keeps asking.
+// Asks whichever client runs in `state` where a name leads. While none answers,
+// it keeps asking.
 class RemoteResolver {
  public:
   using Found = std::function<void(const std::optional<ServiceKey>&)>;
 
-  RemoteResolver(SystemLoop& loop, Path state)
-      : loop_(loop), state_(std::move(state)), pause_(loop) {}
+  RemoteResolver(SystemLoop& loop, Path state) : loop_(loop), state_(std::move(state)) {}
 
   void ask(const std::string& name, const Found& found);
 
  private:
+  struct Asking {
+    explicit Asking(Scheduler& scheduler) : pause(scheduler) {}
+    Timer pause;
+    std::optional<Question> question;
+  };
+
+  void ask(std::list<Asking>::iterator asking, const std::string& name, const Found& found);
+
   SystemLoop& loop_;
   const Path state_;
-  Timer pause_;
-  std::optional<Question> question_;
+  std::list<Asking> askings_;
 };
 
 }  // namespace lh

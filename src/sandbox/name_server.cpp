@@ -16,6 +16,7 @@ namespace {
 constexpr std::uint32_t kSecondsToLive = 300;
 constexpr std::size_t kLongestQuery = 4096;
 constexpr std::size_t kMostWaiting = 1024;
+constexpr std::size_t kMostAsked = 16;
 
 // A reply, which is authoritative, from a server that would recurse.
 constexpr std::uint16_t kReplyFlags = 0x8480;
@@ -104,19 +105,26 @@ void NameServer::serve() {
   const ssize_t got = recvfrom(watch_.descriptor(), query.data(), query.size(), 0, raw, &size);
   if (got <= 0) return;
   Query asked{copy_of(ByteSpan(query).first(static_cast<std::size_t>(got))), asker};
-  if (!parse_name(host_in(asked.message))) return answer_or_wait(std::move(asked));
+  const auto name = parse_name(host_in(asked.message));
+  if (!name) return answer_or_wait(std::move(asked));
   if (unresolved_.size() == kMostWaiting) return;
+  asked.label = name->back();
   unresolved_.push_back(std::move(asked));
-  if (unresolved_.size() == 1) look_up_next();
+  look_up_next();
 }
 
+// A list's names can wait a minute for it, and must hold up no others.
 void NameServer::look_up_next() {
-  names_.ask(host_in(unresolved_.front().message), [this](const std::optional<ServiceKey>& named) {
-    unresolved_.front().named = named;
-    answer_or_wait(std::move(unresolved_.front()));
-    unresolved_.pop_front();
-    if (!unresolved_.empty()) look_up_next();
-  });
+  for (auto query = unresolved_.begin(); query != unresolved_.end(); ++query) {
+    if (asked_.size() == kMostAsked || !asked_.insert(query->label).second) continue;
+    names_.ask(host_in(query->message), [this, query](const std::optional<ServiceKey>& named) {
+      asked_.erase(query->label);
+      query->named = named;
+      answer_or_wait(std::move(*query));
+      unresolved_.erase(query);
+      look_up_next();
+    });
+  }
 }
 
 void NameServer::answer_or_wait(Query query) {

@@ -3,6 +3,7 @@
 #include <netinet/in.h>
 
 #include <list>
+#include <set>
 
 #include "door/remote_resolver.h"
 #include "proxy/address_book.h"
@@ -30,6 +31,8 @@ class NameServer {
     Bytes message;
     sockaddr_in asker{};
     std::optional<ServiceKey> named;
+    // The last of its name, which is the list's if it has one.
+    std::string label;
   };
 
   void serve();
@@ -42,8 +45,9 @@ class NameServer {
   AddressBook& book_;
   RemoteResolver& names_;
   std::uint16_t port_ = 0;
-  // For the client's word on a name. It has been asked about the first.
+  // For the client's word on a name. It has been asked about the first with each of those labels.
   std::list<Query> unresolved_;
+  std::set<std::string> asked_;
   // For a number.
   std::list<Query> waiting_;
 };

@@ -12,7 +12,6 @@ from http.client import HTTPConnection, HTTPException
 
 import pytest
 from harness import BINARY, PATIENCE, SocksError, echo, eventually, read_exactly, run
-from harness.known import known_issue, promised
 
 FEW_FILES = ["prlimit", "--nofile=128"]
 GENERAL, BUSY = 0x01, 0x06

@@ -224,6 +224,14 @@ def test_a_lookup_under_run_waits_for_a_slow_list(lab, network, sites):
     assert lookup.result().returncode == 0
 
 
+def test_a_slow_list_holds_up_no_other_name_under_run(lab, network, sites):
+    with during_first_fetch(lab, network, sites) as client:
+        assert "error" not in name(client, "add", "wiki", sites.old)
+        both = "timeout 2 getent ahostsv4 tips.paper.lantern; getent ahostsv4 wiki.lantern"
+        run("run", "--state", client.state, "sh", "-c", both)
+        assert "was not updated" not in client.log.read_text()
+
+
 @known_issue
 def test_a_client_that_cannot_fetch_a_list_does_not_go_to_a_withdrawn_address(lab, network, sites):
     client = lab.client(network)
