@@ -85,7 +85,7 @@ void ExtraLoops::share_pins() {
 // They begin once the first loop serves, so it alone settles the host's place among other hosts.
 void ExtraLoops::follow(const std::string& name) {
   const Service* service = first_.find(name);
-  if (service == nullptr || !may_spread(first_.config_of(name))) {
+  if (service == nullptr || service->is_superseded() || !may_spread(first_.config_of(name))) {
     if (carried_.erase(name) > 0) each([&](Node& node) { node.host()->remove(name); });
     return;
   }

@@ -30,6 +30,7 @@ ClientKeeper::ClientKeeper(Scheduler& scheduler, const Path& state, std::string 
       guests_(scheduler, state.empty() ? std::nullopt
                                        : std::optional(service_file(state, service_, ".clients"))) {
   record_->is_stored = [this] { return reviewed_ == record_->version() && settled(); };
+  guests_.on_edit = std::bind_front(&ClientKeeper::take_edit, this);
 }
 
 void ClientKeeper::configure(StoredService& found, bool on_trial) {
@@ -38,7 +39,7 @@ void ClientKeeper::configure(StoredService& found, bool on_trial) {
   const bool has_list = record_->mode() == ClientRecord::Mode::kListed;
   setting_ = has_list ? *found.config.clients : ClientKeys();
   GuestFile named = std::move(found.named).value_or(GuestFile());
-  if (!state_.empty() || !restored_) guests_.adopt(std::move(named.guests));
+  if (!state_.empty() || !restored_) guests_.adopt(named);
   const bool restores = has_list && !std::exchange(restored_, true);
   if (restores) {
     if (!state_.empty()) {
@@ -51,11 +52,15 @@ void ClientKeeper::configure(StoredService& found, bool on_trial) {
       hosts_file_->held = digest_of(stored_form(found.hosts));
     }
     record_->restore(std::move(found.decisions), found.revoked);
-    for (const std::uint32_t host : found.hosts) record_->note_host(host);
+    record_->restore(found.hosts);
   }
   if (has_list && !state_.empty() && !named.is_edited) take_list_for_copy();
   record_->set_generation(found.identity->terms().generation, now_());
   if (restores && !state_.empty()) record_->drop_doubted_except(found.revoked);
+  if (restores && found.configured) {
+    follow_lists();
+    record_->doubt_new_grants();
+  }
   review();
 }
 
@@ -68,6 +73,26 @@ void ClientKeeper::take_list_for_copy() {
       "service '{}': its list is missing or is an old copy, and lacks {} of its clients; this host "
       "refuses them until 'service allow', but they are not revoked on any other",
       service_, missing.size());
+}
+
+void ClientKeeper::take_edit(const GuestList& deleted, const GuestList& added) {
+  for (const auto& [client, key] : deleted) guests_.revoke(client, [](const auto& /*failure*/) {});
+  for (const auto& [client, key] : added) {
+    try {
+      check_room_for(client, key);
+      guests_.allow(client, key, [this](const auto& /*failure*/) { review(); });
+    } catch (const UsageError& error) {
+      log::warning("service '{}': the line of '{}' is dropped: {}", service_, client, error.what());
+    }
+  }
+  review();
+}
+
+void ClientKeeper::check_room_for(const std::string& client, const DhPublic& key) const {
+  if (key == universal_reader().public_key()) throw UsageError("everybody has that key");
+  GuestList most = guests_.wanted();
+  most[client] = key;
+  check_client_count(service_, setting_, most);
 }
 
 void ClientKeeper::take_place() {
@@ -103,8 +128,11 @@ void ClientKeeper::store() {
   if (std::exchange(reviewed_, record_->version()) == record_->version() || !record_file_) return;
   // First, or a crash could leave a thief's words to be read as if they came under later keys.
   revoked_file_->keep(stored_form(record_->revocations().all()));
-  hosts_file_->keep(stored_form(record_->hosts()));
-  record_file_->keep(stored_form(record_->decisions()));
+  const ClientDecisions decisions = record_->decisions();
+  StoredHosts hosts{decisions.hosts, decisions.own};
+  std::erase_if(hosts.own, [](const auto& word) { return word.stamp % 2 == 1; });
+  hosts_file_->keep(stored_form(hosts));
+  record_file_->keep(stored_form(decisions));
 }
 
 // The disk's thread works in order.
@@ -121,14 +149,11 @@ void ClientKeeper::when_stored(const DiskDone& done) {
 }
 
 void ClientKeeper::allow(const std::string& client, const DhPublic& key, const DiskDone& done) {
-  if (key == universal_reader().public_key()) throw UsageError("everybody has that key");
   if (record_->mode() != ClientRecord::Mode::kListed) {
     throw UsageError(
         fmt::format("service '{}' is open to all; set private = true first", service_));
   }
-  GuestList most = guests_.wanted();
-  most[client] = key;
-  check_client_count(service_, setting_, most);
+  check_room_for(client, key);
   const DiskDone stored = [done](const std::optional<std::string>& failure) {
     if (!failure) return done(std::nullopt);
     done(fmt::format("{}: {}; the client is allowed now, but may not be after a restart",

@@ -47,6 +47,8 @@ class ClientKeeper {
   };
 
   void take_list_for_copy();
+  void take_edit(const GuestList& deleted, const GuestList& added);
+  void check_room_for(const std::string& client, const DhPublic& key) const;
   void follow_lists();
   void store();
   void when_stored(const DiskDone& done);

@@ -29,13 +29,6 @@ struct Stored {
   LH_FIELDS(format, decisions, checksum)
 };
 
-struct StoredHosts {
-  static constexpr std::string_view kFormat = "hosts 1";
-
-  Hosts hosts;
-  LH_FIELDS(hosts)
-};
-
 Digest checksum_of(const ClientDecisions& decisions) {
   return hash("client decisions 2", {wire::encode(decisions)});
 }
@@ -86,6 +79,11 @@ void ClientRecord::restore(ClientDecisions stored, const Revocations::List& copi
   merge(copied);
   strike();
   ++version_;
+}
+
+void ClientRecord::restore(const StoredHosts& copied) {
+  for (const std::uint32_t host : copied.hosts) note_host(host);
+  version_ += own_.merge(copied.own) ? 1 : 0;
 }
 
 void ClientRecord::set_generation(const KeyGeneration& generation, WallTime now) {
@@ -172,6 +170,7 @@ void ClientRecord::say(const DhPublic& key, bool revoked, std::uint32_t least) {
   // Nothing outranks the highest stamp, and a thief's word must not become its own.
   if (!revocations_.merge(word)) return;
   own_.merge(word);
+  if (revoked) undated_.insert(key);
   ++version_;
 }
 
@@ -180,6 +179,7 @@ void ClientRecord::grant(const DhPublic& key, WallTime now) {
   if (revocations_.has(key)) say(key, false, 0);
   // Another host may have lifted it, and later keys drop that one's lifts.
   if (!revocations_.has(key)) own_.merge(revocations_.about(key));
+  undated_.erase(key);
   std::erase(kept_.struck, key);
   std::erase_if(kept_.unfinished, [&](const Unfinished& one) { return one.key == key; });
   std::erase_if(kept_.grants, [&](const Grant& one) { return one.key == key; });
@@ -218,6 +218,18 @@ void ClientRecord::correct_time(WallTime now) {
     one.at = seconds_of(now);
     ++version_;
   }
+}
+
+void ClientRecord::correct_start(WallTime began) {
+  for (const DhPublic& key : std::set(undated_)) {
+    if (revocations_.stamp_of(key) < seconds_of(began) - kClockDoubt)
+      say(key, true, seconds_of(began));
+  }
+  undated_.clear();
+}
+
+void ClientRecord::doubt_new_grants() {
+  version_ += std::erase_if(kept_.grants, [](const Grant& one) { return one.of_this_run; });
 }
 
 void ClientRecord::note_host(std::uint32_t host) {
@@ -274,10 +286,10 @@ ClientDecisions load_decisions(const Path& file) {
   return std::move(*decisions);
 }
 
-Hosts load_hosts(const Path& file) {
-  return wire::restore<StoredHosts>(file).value_or(StoredHosts()).hosts;
+StoredHosts load_hosts(const Path& file) {
+  return wire::restore<StoredHosts>(file).value_or(StoredHosts());
 }
 
-Bytes stored_form(const Hosts& hosts) { return wire::stored_form(StoredHosts{hosts}); }
+Bytes stored_form(const StoredHosts& hosts) { return wire::stored_form(hosts); }
 
 }  // namespace lh

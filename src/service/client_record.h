@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "crypto/key_generation.h"
 #include "service/revocations.h"
@@ -55,6 +56,16 @@ struct ClientDecisions {
             given_up, unfinished)
 };
 
+// What a backup or a new host needs of those.
+struct StoredHosts {
+  static constexpr std::string_view kFormat = "hosts 1";
+
+  Hosts hosts;
+  // The revocations that were lifted here, which later keys must not bring back.
+  Revocations::List own;
+  LH_FIELDS(hosts, own)
+};
+
 // Decides whom one host admits to one service. It has no clock, disk or network: ClientKeeper gives
 // it the operator's words and stores it, and Membership gives it those of the other hosts.
 class ClientRecord {
@@ -75,6 +86,7 @@ class ClientRecord {
   void set_mode(const Readers& clients);
   // `copied` is from NAME.revoked, which a backup or another host may have supplied.
   void restore(ClientDecisions stored, const Revocations::List& copied);
+  void restore(const StoredHosts& copied);
   // A thief may have had the earlier keys, so under later ones other hosts' revocations are
   // stamped no later than now, and an `allow` outranks them.
   void set_generation(const KeyGeneration& generation, WallTime now);
@@ -97,8 +109,13 @@ class ClientRecord {
   void merge(const Revocations::List& words, Source source = Source::kAnyHost);
   // Every host has given all its words since the last `allow`, so any further one is later.
   void settle_grants();
+  // The record may be an old copy, to which the setting's keys only seemed new. So they lift no
+  // revocation that it has yet to hear of.
+  void doubt_new_grants();
   // The network's time is known, and the machine's may have been ahead of it.
   void correct_time(WallTime now);
+  // By the network's time. The machine's clock may have stamped this run's revocations earlier.
+  void correct_start(WallTime began);
   void note_host(std::uint32_t host);
   void forget_host(std::uint32_t host);
   void set_given_up(const InstanceId& run, bool given_up);
@@ -132,6 +149,8 @@ class ClientRecord {
   ClientDecisions kept_;
   Revocations revocations_;
   Revocations own_;
+  // Revoked here since the time was last known.
+  std::set<DhPublic> undated_;
   std::uint64_t version_ = 0;
   std::uint64_t grants_made_ = 0;
 };
@@ -142,8 +161,8 @@ ClientDecisions load_decisions(const Path& file);
 Bytes stored_form(const ClientDecisions& decisions);
 std::optional<ClientDecisions> parse_decisions(ByteSpan stored);
 
-// The same for keys/NAME.hosts, by which a backup or a new host learns of the others.
-Hosts load_hosts(const Path& file);
-Bytes stored_form(const Hosts& hosts);
+// The same for keys/NAME.hosts.
+StoredHosts load_hosts(const Path& file);
+Bytes stored_form(const StoredHosts& hosts);
 
 }  // namespace lh

@@ -36,6 +36,12 @@ enum class Precedence : std::uint8_t {
   kTakeOver,
 };
 
+// An instance's rank, and the hosts among which it had that.
+struct FormerRank {
+  std::uint32_t rank = 0;
+  std::vector<std::uint32_t> hosts;
+};
+
 struct ServiceConfig {
   // Passes `is_service_name`.
   std::string name;
@@ -55,6 +61,8 @@ struct ServiceConfig {
   bool shared = false;
   // Another run on this state folder is live, and this one takes its place.
   bool replaces = false;
+  // That of the instance which a reload ends, if later keys or a new name make it start afresh.
+  std::optional<FormerRank> former_rank;
 };
 
 // It admits clients by a list.

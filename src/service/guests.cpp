@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/error.h"
+#include "base/log.h"
 
 namespace lh {
 namespace {
@@ -30,8 +31,9 @@ GuestList Guests::wanted() const {
   return all;
 }
 
-void Guests::adopt(GuestList read) {
-  allowed_ = std::move(read);
+void Guests::adopt(const GuestFile& read) {
+  allowed_ = read.guests;
+  edit_ = read.is_edited ? std::optional(read.guests) : std::nullopt;
   if (settled()) return;
   std::erase_if(allowed_, [this](const auto& guest) {
     return joining_.contains(guest.first) || leaving_.contains(guest.first);
@@ -98,7 +100,29 @@ std::optional<DhPublic> Guests::revoke(const std::string& client, const DiskDone
 
 void Guests::save(const DiskDone& done) {
   if (!file_) return scheduler_.defer(lifetime_.guard([done] { done(std::nullopt); }));
-  file_->save(stored_form(wanted()), within(scheduler_, kLongestWrite, lifetime_.guard(done)));
+  look_for_edit(file_->path());
+  const DiskDone saved = [this, done](const std::optional<std::string>& failure) {
+    if (!failure) edit_.reset();
+    done(failure);
+  };
+  file_->save(stored_form(wanted()), within(scheduler_, kLongestWrite, lifetime_.guard(saved)));
+}
+
+// The disk's thread works in order, so this reads what the next write replaces.
+void Guests::look_for_edit(const Path& file) {
+  const auto found = std::make_shared<GuestFile>();
+  const DiskDone compare = [this, found](const std::optional<std::string>& failure) {
+    if (failure) log::warning("a list that cannot be read is being replaced: {}", *failure);
+    if (!found->is_edited || std::exchange(edit_, found->guests) == found->guests) return;
+    const auto less = [](GuestList list, const GuestList& other) {
+      std::erase_if(list, [&](const auto& guest) { return std::ranges::count(other, guest) > 0; });
+      return list;
+    };
+    on_edit(less(allowed_, found->guests), less(less(found->guests, wanted()), leaving_));
+  };
+  run_on_disk(
+      scheduler_, [file, found] { *found = load_guests(file).value_or(GuestFile()); },
+      lifetime_.guard(compare));
 }
 
 }  // namespace lh

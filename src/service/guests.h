@@ -28,14 +28,18 @@ class Guests {
   std::optional<std::string> failure() const { return file_ ? file_->failure() : std::nullopt; }
 
   // The file has just been read, and may have been edited.
-  void adopt(GuestList read);
+  void adopt(const GuestFile& read);
   // Throws UsageError if the name or the key is another's.
   void allow(const std::string& client, const DhPublic& key, const DiskDone& done);
   // Returns its key, and can be repeated until it has succeeded. For a stranger it returns nothing,
   // and never calls `done`.
   std::optional<DhPublic> revoke(const std::string& client, const DiskDone& done);
 
+  // A write has replaced an edit that no reload had read: the lines deleted, and those added.
+  Callback<const GuestList&, const GuestList&> on_edit;
+
  private:
+  void look_for_edit(const Path& file);
   void save(const DiskDone& done);
   void give_up(const std::string& client, const std::string& why, const DiskDone& done);
 
@@ -45,6 +49,8 @@ class Guests {
   GuestList joining_;
   // Shut out, but nobody has yet been told that the file agrees.
   GuestList leaving_;
+  // The last edit that was read, until a write has replaced it.
+  std::optional<GuestList> edit_;
   std::optional<SavedFile> file_;
   Lifetime lifetime_;
 };

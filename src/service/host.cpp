@@ -278,7 +278,11 @@ void Host::configure(const std::vector<ServiceConfig>& configs) {
 
 void Host::replace(StoredServices found) {
   std::set<std::pair<std::string, ServiceKey>> kept;
-  for (const StoredService& one : found) kept.emplace(one.config.name, one.identity->key());
+  for (StoredService& one : found) {
+    kept.emplace(one.config.name, one.identity->key());
+    if (const auto former = name_of(one.identity->key()))
+      one.config.former_rank = find(*former)->rank_for(one.config.precedence);
+  }
   for (const std::string& name : names()) {
     const Entry& held = entry(name);
     if (held.configured && !kept.contains({name, held.service->key()})) remove(name);
@@ -355,6 +359,7 @@ void Host::apply(Entry& entry, const Identity& identity) {
   entry.service =
       std::make_unique<Service>(commons_, identity, entry.config, entry.clients->record());
   entry.service->on_clients = [&entry] { entry.clients->review(); };
+  entry.service->on_superseded = [this, name = entry.config.name] { on_service_changed(name); };
   entry.service->on_reachable = [this, name = entry.config.name, key = identity.key()] {
     on_service_changed(name);
     on_reachable(name, key);

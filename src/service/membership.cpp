@@ -38,6 +38,7 @@ Membership::Membership(const InstanceId& id, const ServiceConfig& config,
                          .shared = config.shared}},
       precedence_(config.precedence),
       replaces_(config.replaces),
+      former_rank_(config.former_rank),
       asks_to_share_(config.shared),
       record_(std::move(record)) {
   review_record();
@@ -46,16 +47,16 @@ Membership::Membership(const InstanceId& id, const ServiceConfig& config,
 
 void Membership::configure(const ServiceConfig& config) {
   changed_ |= review_record();
-  const Precedence before = std::exchange(precedence_, config.precedence);
+  const bool stays = keeps_rank(config.precedence);
+  precedence_ = config.precedence;
   wire::Priority priority = self_.priority;
   priority.preferred = precedence_ != Precedence::kStandby;
   if (std::exchange(asks_to_share_, config.shared) != config.shared)
     priority.shared = config.shared;
   set_priority(priority);
-  // One that has taken over keeps its place when the option goes.
-  const bool stays = before == Precedence::kTakeOver && precedence_ == Precedence::kNewcomer;
-  if (before != precedence_ && !stays) {
+  if (!stays) {
     replaces_ = false;
+    former_rank_.reset();
     choose_rank();
   }
   decide();

@@ -99,6 +99,8 @@ class Membership {
     return starting_ && !replaces_ && precedence_ != Precedence::kTakeOver;
   }
   const Instance& self() const { return self_; }
+  // For an instance with that precedence which follows it in this process.
+  std::optional<FormerRank> rank_for(Precedence next) const;
   const std::map<InstanceId, Sibling>& siblings() const { return siblings_; }
   // Those that it has taken for its own dead runs. If this host is a clone of a whole disk, one may
   // be the original, and only cut off.
@@ -155,6 +157,7 @@ class Membership {
 
   void edit();
   void set_priority(const wire::Priority& priority);
+  bool keeps_rank(Precedence next) const;
   void choose_rank();
   std::size_t others_above(std::int64_t rank) const;
   void join_shared_rank();
@@ -182,6 +185,7 @@ class Membership {
   Instance self_;
   Precedence precedence_;
   bool replaces_;
+  std::optional<FormerRank> former_rank_;
   bool asks_to_share_;
   std::shared_ptr<ClientRecord> record_;
   // What it last saw of the record.

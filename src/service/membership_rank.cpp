@@ -12,6 +12,20 @@ constexpr std::int64_t kRankStep = 4096;
 
 }  // namespace
 
+// One that has taken over keeps its place when the option goes.
+bool Membership::keeps_rank(Precedence next) const {
+  return next == precedence_ ||
+         (precedence_ == Precedence::kTakeOver && next == Precedence::kNewcomer);
+}
+
+std::optional<FormerRank> Membership::rank_for(Precedence next) const {
+  if (!keeps_rank(next)) return std::nullopt;
+  if (!ranked_) return former_rank_;
+  FormerRank former{self_.priority.rank, {self_.id.host}};
+  for (const auto& [id, sibling] : siblings_) former.hosts.push_back(id.host);
+  return former;
+}
+
 void Membership::choose_rank() {
   std::int64_t lowest = kMiddleRank + kRankStep;
   std::int64_t highest = kMiddleRank;
@@ -25,6 +39,11 @@ void Membership::choose_rank() {
   }
   std::int64_t rank = lowest - kRankStep;
   if (precedence_ == Precedence::kTakeOver) rank = highest + kRankStep;
+  // A host that began under the later keys was the first to have them.
+  const auto is_known = [this](const auto& held) {
+    return std::ranges::count(former_rank_.value().hosts, held.first.host) > 0;
+  };
+  if (former_rank_ && std::ranges::all_of(siblings_, is_known)) rank = former_rank_->rank;
   if (replaces_ && last_run) {
     rank = *last_run;
     // Hosts that started together have one rank, and only their ids order them.

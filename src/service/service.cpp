@@ -219,7 +219,10 @@ void Service::stay_alert() {
 }
 
 void Service::follow_membership() {
-  if (siblings_.superseded() && !shut_) shut();
+  if (siblings_.superseded() && !shut_) {
+    shut();
+    on_superseded();
+  }
   if (!alert_.running()) stay_alert();
   if (!has_met_other_host_) has_met_other_host_ = is_alive_elsewhere(key(), membership_, commons_);
   follow_role();
@@ -228,8 +231,11 @@ void Service::follow_membership() {
   const Membership::Sibling* leader = membership_.leader();
   if (leader != nullptr && leader->confirmed == membership_.edition()) points_.note_published();
   ClientRecord& clients = membership_.record();
-  if (origin_.roster().time_confirmed())
+  if (origin_.roster().time_confirmed()) {
     clients.correct_time(time_of_word(network_time(), origin_.loop().wall()));
+    clients.correct_start(network_time() -
+                          std::chrono::ceil<std::chrono::seconds>(origin_.loop().now() - made_));
+  }
   if (std::exchange(clients_version_, clients.version()) != clients.version()) on_clients();
   check_reachable();
 }

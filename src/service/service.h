@@ -103,6 +103,8 @@ class Service {
   void wake();
   // The host has been frozen or cut off, so another may have taken over.
   void was_absent(bool for_long);
+  std::optional<FormerRank> rank_for(Precedence next) const { return membership_.rank_for(next); }
+  bool is_superseded() const { return siblings_.superseded(); }
   // Calls `done` within 10 s. With `forget_silent`, it first forgets the hosts that do not answer.
   void await_revocations(bool forget_silent, std::function<void(const RevocationReach&)> done);
   // `done` gets nothing if the new revision is not acknowledged in time.
@@ -129,6 +131,7 @@ class Service {
 
   // Once, when a visit would first work.
   Callback<> on_reachable;
+  Callback<> on_superseded;
   // It has changed the record of clients. The handler may call `follow_clients`.
   Callback<> on_clients;
 
@@ -170,6 +173,7 @@ class Service {
   // As its sessions and points last had them.
   Readers admitted_;
   Membership::Edition admitted_at_ = 0;
+  const Time made_ = origin_.loop().now();
   // At the last `on_clients`.
   std::uint64_t clients_version_ = 0;
   Membership membership_;

@@ -17,7 +17,7 @@ struct StoredService {
   // Nothing if it has no list.
   std::optional<GuestFile> named;
   Revocations::List revoked;
-  Hosts hosts;
+  StoredHosts hosts;
   ClientDecisions decisions;
 };
 using StoredServices = std::vector<StoredService>;

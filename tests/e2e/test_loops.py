@@ -1,5 +1,6 @@
 """A host with several event loops. bench/crowd.py measures what they gain."""
 
+import shutil
 import signal
 import subprocess
 
@@ -113,3 +114,22 @@ def test_loops_do_not_give_way_to_each_other_when_their_backend_stops(lab, netwo
 def test_loops_need_shared(network, tmp_path):
     flags = "--network", network.file, "--state", tmp_path, "--port=80=127.0.0.1:1", "--loops=2"
     assert "give --shared too" in run("serve", *flags, status=2).stderr
+
+
+def test_no_loop_serves_once_the_first_has_seen_later_keys(lab, network, client):
+    site = Replicas(lab, network)
+    host = site.start("a", *LOOPS)
+    all_serve(host)
+    many_streams(lab, client, site.address)
+    owner = site.start("b")
+    eventually(lambda: service_of(owner)["standing_by"])
+    (owner.state / "keys/default.key").unlink()
+    shutil.copy(site.supersede(), owner.state / "keys")
+    run("reload", "--state", owner.state)
+
+    def is_superseded():
+        run("publish", "--state", host.state, status=None)
+        return service_of(host).get("superseded")
+
+    eventually(is_superseded)
+    assert service_of(host)["sessions"] == 0

@@ -306,3 +306,81 @@ def test_a_replaced_process_makes_no_private_service_public_again(lab, network, 
     error = lab.client(network).ask("check", site.address).get("error")
     old.kill()
     assert error == "key_missing"
+
+
+def test_an_edit_that_awaits_its_reload_outlasts_an_allow(lab, site, client, pair):
+    first, second = pair
+    for host in pair:
+        change(host, "allow", "alice", key_of(site, client.state))
+    carol = key_of(site, lab.folder("carol"))
+    (first.state / "keys/default.clients").write_text(f'carol = "{carol}"\n')
+    change(first, "allow", "bob", key_of(site, lab.folder("bob")))
+    eventually(lambda: service_of(first)["clients"] == ["bob", "carol"])
+    eventually(lambda: not service_of(second).get("clients"), "alice to be revoked everywhere")
+
+
+def test_an_old_record_does_not_make_the_setting_lift_a_revocation(site, client, pair):
+    first, second = pair
+    key, record = key_of(site, client.state), first.state / "default.listed"
+    backup = record.read_bytes()
+    change(second, "allow", "alice", key)
+    eventually(lambda: change(second, "revoke", "alice", status=None).returncode == 0)
+    first.stop()
+    record.write_bytes(backup)
+    (first.state / "keys/default.revoked").unlink()
+    config, target = first.state.parent / "host.toml", site.origins["a"].backend.target
+    table = f'private = true\nclients = ["{key}"]\nports = {{ 80 = "{target}" }}'
+    config.write_text(f'[[service]]\nname = "default"\n{table}\n')
+    of_service = "--port", "--framed", "--private"
+    first.command = [word for word in first.command if not str(word).startswith(of_service)]
+    first.command += ["--config", str(config), "--take-over"]
+    first.start()
+    eventually(lambda: "has been revoked" in first.status().get("trouble", ""))
+
+
+def give(host, keys):
+    (host.state / "keys/default.key").unlink()
+    shutil.copy(keys, host.state / "keys")
+    run("reload", "--state", host.state)
+
+
+def test_later_keys_undo_no_allow_of_a_restored_host(lab, site, client, pair):
+    first, second = pair
+    for name, state in ("alice", client.state), ("bob", lab.folder("bob")):
+        change(second, "allow", name, key_of(site, state))
+    eventually(lambda: change(second, "revoke", "alice", status=None).returncode == 0)
+    change(first, "allow", "alice", key_of(site, client.state))
+    first.stop()
+    (first.state / "default.listed").unlink()
+    first.start()
+    eventually(lambda: len(service_of(first)["instances"]) == 2)
+    keys = site.supersede()
+    for host in pair:
+        give(host, keys)
+    # Once this is confirmed, the first host has all the second's revocations.
+    eventually(lambda: change(second, "revoke", "bob", status=None).returncode == 0)
+    assert service_of(first).get("clients") == ["alice"]
+
+
+def test_later_keys_that_reach_the_idle_host_first_change_no_role(site, pair):
+    first, second = pair
+    keys = site.supersede()
+    give(second, keys)
+    eventually(lambda: service_of(second)["reachable"] and not service_of(second)["standing_by"])
+    give(first, keys)
+    eventually(lambda: service_of(second)["standing_by"] and not service_of(first)["standing_by"])
+
+
+@known_issue
+def test_a_host_does_not_wait_for_loops_that_another_once_had(site, client):
+    other = site.start("a", "--shared", "--loops=2")
+    eventually(lambda: serving(other) == 2)
+    host = site.start("b", "--shared", "--private")
+    eventually(lambda: len(service_of(host)["instances"]) == 3)
+    other.stop()
+    other.command = [word for word in other.command if word != "--loops=2"] + ["--private"]
+    start_again(other)
+    change(host, "allow", "alice", key_of(site, client.state))
+    revoke = change(host, "revoke", "alice", status=None)
+    with promised():
+        assert revoke.returncode == 0

@@ -152,6 +152,13 @@ class Replicas:
         shutil.copytree(self._vault / "keys", folder / "state/keys")
         return self._serve(folder, name, flags, unix, more)
 
+    def supersede(self) -> Path:
+        """A file of later signing keys."""
+        out = self._lab.folder("keys") / "default.signing"
+        where = ["--state", self._vault, "--network", self._network.file, "--out", out]
+        run("service", "sign", "default", "--for=2d", "--supersede", *where)
+        return out
+
     def replace(self, old: Host, name: str, *flags: object, **more: Any) -> Host:
         """On the state folder of `old`. This does not wait."""
         flags = ("--replace", *flags)

@@ -99,6 +99,19 @@ TEST(ClientRecord, AHostThatHasJustStartedRevokesLaterThanAnotherAllowed) {
   EXPECT_EQ(time_of_word(kNow - 9s, kNow), kNow);
 }
 
+TEST(ClientRecord, ARevocationFromASlowClockOutranksAnEarlierAllowOnceTheTimeIsKnown) {
+  ClientRecord other = naming({kAlice});
+  other.allow("alice", kAlice, kNow - 30s);
+  ClientRecord slow = naming({kAlice});
+  slow.follow({}, {}, kNow - 3min);
+  other.merge(slow.revocations().all());
+  slow.merge(other.revocations().all());
+  ASSERT_EQ(other.admitted(), ClientKeys{kAlice});
+  slow.correct_start(kNow);
+  other.merge(slow.revocations().all());
+  EXPECT_EQ(other.admitted(), ClientKeys());
+}
+
 TEST(ClientRecord, TheSettingThatRelease040StoredStillCounts) {
   ClientRecord record = restarted(wire::encode(ClientKeys{kAlice, kBob}));
   record.follow({kAlice}, {}, kNow);

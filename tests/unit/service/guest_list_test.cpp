@@ -61,7 +61,7 @@ TEST_F(GuestListFile, OneThatCannotBeWrittenIsNoTroubleOnceItAgrees) {
   ManualScheduler scheduler;
   Guests kept(scheduler, file);
   replace_file(file, stored_form(guests));
-  kept.adopt(guests);
+  kept.adopt({guests});
   // No draft can take this name.
   make_private_folder(Path(file.string() + ".draft") / "in the way");
   std::optional<std::string> outcome;
@@ -75,7 +75,7 @@ TEST_F(GuestListFile, OneThatCannotBeWrittenIsNoTroubleOnceItAgrees) {
   kept.revoke("checksum", note);
   scheduler.advance(5s);
   EXPECT_TRUE(kept.failure());
-  kept.adopt(load("alice = \"" + format_client_key(guests.at("alice")) + "\"\n").value());
+  kept.adopt({load("alice = \"" + format_client_key(guests.at("alice")) + "\"\n").value(), true});
   scheduler.advance(5s);
   EXPECT_FALSE(kept.failure());
 }
