@@ -33,7 +33,7 @@ def surroundings(tmp_path_factory):
     for variable in ("XDG_STATE_HOME", "XDG_CONFIG_HOME"):
         os.environ[variable] = str(tmp_path_factory.mktemp("xdg"))
     # Measuring would take the tests' cores, and change weights under the longer ones.
-    os.environ["LANTERNHOUSE_MEASURE"] = "0"
+    os.environ.setdefault("LANTERNHOUSE_MEASURE", "0")
     # Now and then a parallel worker is started on another thread, which may set no handler.
     if threading.current_thread() is threading.main_thread():
         signal.signal(signal.SIGTERM, signal.default_int_handler)
