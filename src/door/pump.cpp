@@ -15,7 +15,8 @@ Pump::Pump(Scheduler& scheduler, std::unique_ptr<Pipe> near, std::unique_ptr<Pip
     : sources_{Source{std::move(near)}, Source{std::move(far)}},
       splice_(
           scheduler, [this] { settle(); }, kNear) {
-  for (const End end : {kNear, kFar}) splice_.attach(end, *sources_.at(end).pipe);
+  splice_.attach(kNear, *sources_[kNear].pipe, Splice::Confirms::kArrival);
+  splice_.attach(kFar, *sources_[kFar].pipe);
   start(kNear);
 }
 

@@ -7,8 +7,9 @@ namespace lh {
 Splice::Splice(Scheduler& scheduler, Task wake, KeepsEnd keeps_end)
     : scheduler_(scheduler), wake_(std::move(wake)), keeps_end_(keeps_end), next_poll_(scheduler) {}
 
-void Splice::attach(End end, StreamSide& side) {
+void Splice::attach(End end, StreamSide& side, Confirms confirms) {
   halves_.at(end).side = &side;
+  halves_.at(end).confirms = confirms;
   side.on_news = wake_;
 }
 
@@ -59,7 +60,8 @@ void Splice::look(End from) {
   if (known != ReadState::kPending && (known != ReadState::kUnseen || !is_broken(other(from))))
     return;
   Confirmed confirmed = in.confirmed;
-  confirmed.note(reader.reading(), in.passed);
+  const bool is_watched = halves_.at(other(from)).confirms == Confirms::kReading;
+  confirmed.note(is_watched ? reader.reading() : unseen_reading(reader.delivery()), in.passed);
   tell(from, confirmed);
 }
 

@@ -19,13 +19,15 @@ class Splice {
   // Whether a side's clean end is still passed on once that side has been reset. A visitor that
   // wrote and closed needs that. A service's end would hide the reset from a visitor that reads.
   using KeepsEnd = std::optional<End>;
+  // What a receipt for a side's application waits for. A service must not see its visitor read.
+  enum class Confirms : std::uint8_t { kReading, kArrival };
 
   static End other(End end) { return end == kNear ? kFar : kNear; }
 
   // `wake` is to call `settle`.
   Splice(Scheduler& scheduler, Task wake, KeepsEnd keeps_end = {});
   // Both come before `look` or `settle`, and outlive this.
-  void attach(End end, StreamSide& side);
+  void attach(End end, StreamSide& side, Confirms confirms = Confirms::kReading);
 
   // The other side has taken that many more of this one's bytes.
   void moved(End from, std::size_t size);
@@ -55,6 +57,7 @@ class Splice {
  private:
   struct Half {
     StreamSide* side = nullptr;
+    Confirms confirms = Confirms::kReading;
     Receiving receiving;
     Sending sending;
     std::uint64_t passed = 0;

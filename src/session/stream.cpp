@@ -40,7 +40,7 @@ void Stream::want_collection(bool was_quiet) {
 
 void Stream::attach(std::unique_ptr<Pipe> pipe, ByteSpan to_pipe) {
   pipe_ = std::move(pipe);
-  splice_.attach(kNear, *pipe_);
+  splice_.attach(kNear, *pipe_, of_host_ ? Splice::Confirms::kReading : Splice::Confirms::kArrival);
   // A backend may read and reset before any question has come.
   if (of_host_) pipe_->ask(0);
   splice_.look(kNear);

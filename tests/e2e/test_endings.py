@@ -177,6 +177,23 @@ def test_share_tells_what_became_of_a_download(lab, network, client, way, reads)
     assert ("sent report" in log()) == reads
 
 
+@pytest.mark.parametrize("way", ["socks", "forward"])
+def test_a_service_does_not_see_when_its_visitor_reads(lab, network, client, way):
+    folder = lab.folder("files")
+    (folder / "report.pdf").write_bytes(b"short")
+    site, address = start(lab, network, folder, "share", "report.pdf")
+    if way == "socks":
+        stream = client.connect(address)
+    else:
+        port = forward(lab, client, f"{address}:80")
+        stream = socket.create_connection(("127.0.0.1", port), PATIENCE)
+    with stream:
+        stream.sendall(b"GET /report.pdf HTTP/1.1\r\n\r\n")
+        stream.shutdown(socket.SHUT_WR)
+        eventually(lambda: "sent report" in site.log.read_text(), "word of the download")
+        assert read_all(stream).endswith(b"short")
+
+
 def test_an_answer_that_a_reset_follows_reaches_a_slow_reader(lab, network, client):
     size = 600_000
 

@@ -50,6 +50,14 @@ TEST_F(Streams, AFlushWaitsForTheServiceToReadAndFailsIfItNeverDoes) {
   EXPECT_EQ(ending_of(near), LH_RESET);
 }
 
+TEST_F(Streams, AServicesFlushDoesNotWaitForItsVisitorToRead) {
+  write(far, "hello");
+  lh_shutdown(far);
+  EXPECT_EQ(lh_flush(far, kPatience), LH_OK);
+  EXPECT_EQ(lh_node_close(host.handle), LH_OK);
+  EXPECT_EQ(read(near), "hello");
+}
+
 TEST_F(Streams, AResetFromEitherSideIsNoCleanEnd) {
   write(near, "half a");
   lh_reset(near);
