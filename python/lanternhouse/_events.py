@@ -24,6 +24,7 @@ class Events:
         self.ending: set[int] = set()
         # Those that were given their end and lost bytes, unless a flush has said so.
         self.lost: set[int] = set()
+        self.is_closed = False
         self._node = node
         self._descriptor = c.lh_node_descriptor(node)
         self._watchers: dict[int, list[Callable[[], None]]] = {}

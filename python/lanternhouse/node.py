@@ -80,6 +80,7 @@ class Node:
         except (ResetError, InDoubtError):
             return False
         finally:
+            self._events.is_closed = True
             self._events.tell()
 
     async def ready(self) -> None:

@@ -169,6 +169,9 @@ class Transport(_FlowControlMixin):
                 self._send()
             if receive and self._has_begun and self.is_reading():
                 self._receive()
+            if self._events.is_closed:
+                # An error would hide what the reader holds of a whole message.
+                self._lose(None if self._read_end else ClosedError("the node has been closed"))
         except Exception as error:
             self._lose(error)
 

@@ -38,11 +38,13 @@ class Stream::OwnPipe final : public Pipe {
 
   Transfer write(ByteSpan bytes) override {
     const Lock lock(stream_->mutex_);
-    if (stream_->is_closed(lock)) stream_->cut(lock);
+    if (stream_->is_closed(lock)) stream_->refuse_unread(lock);
     if (stream_->cut_) return {Transfer::kFailed};
     const std::size_t limit = stream_->has_handle(lock) ? kBuffer : kBufferUntilAccepted;
     if (stream_->in_.empty()) stream_->announce(lock);
     if (const std::size_t size = stream_->in_.put(bytes, limit)) return {Transfer::kDone, size};
+    // The peer may read nothing until it has written all.
+    if (stream_->is_closed(lock)) return {Transfer::kDone, bytes.size()};
     stream_->awaited_level_ = limit / 2;
     return {Transfer::kWouldBlock};
   }
@@ -60,13 +62,15 @@ class Stream::OwnPipe final : public Pipe {
 
   Delivery delivery() const override {
     const Lock lock(stream_->mutex_);
-    return stream_->cut_ ? Delivery::kLost : Delivery::kDone;
+    if (stream_->cut_) return Delivery::kLost;
+    return stream_->has_left_unread(lock) ? Delivery::kPending : Delivery::kDone;
   }
   ReadState reading() override {
     const Lock lock(stream_->mutex_);
     if (stream_->in_.empty() && stream_->marked_ >= stream_->taken_) return ReadState::kRead;
     if (!stream_->awaited_level_) stream_->awaited_level_ = 0;
     if (stream_->cut_) return ReadState::kLost;
+    if (!stream_->in_.empty()) return ReadState::kPending;
     // What it has read ahead is still in its buffer, and it can no longer say what became of that.
     return stream_->is_closed(lock) ? ReadState::kUnseen : ReadState::kPending;
   }
@@ -84,6 +88,7 @@ class Stream::OwnPipe final : public Pipe {
       if (before.is_pending(offset) && !confirmed.is_pending(offset)) stream_->announce(lock);
     }
     stream_->ask(lock);
+    if (stream_->has_left_unread(lock)) stream_->refuse_unread(lock);
     stream_->count_delivery(lock);
   }
 
@@ -225,8 +230,13 @@ void Stream::close() {
   const Lock lock(mutex_);
   mark_closed(lock);
   wrote_end_ = true;
-  in_.empty() ? wake_loop(lock) : cut(lock);
+  if (!in_.empty()) refuse_unread(lock);
+  wake_loop(lock);
   count_delivery(lock);
+}
+
+void Stream::refuse_unread(const Lock& lock) {
+  if (!closed_by_node_ || !confirmed_.is_pending(last_offset())) cut(lock);
 }
 
 void Stream::reset() {
@@ -246,6 +256,7 @@ void Stream::give_up(const Lock& lock) {
 void Stream::abandon() {
   Lock lock(mutex_);
   const bool has_ended = wrote_end_;
+  closed_by_node_ = true;
   lock.unlock();
   has_ended ? close() : reset();
 }

@@ -45,6 +45,9 @@ class Stream final : public Object, public std::enable_shared_from_this<Stream> 
   void wake_loop(const Lock& lock);
   void ask(const Lock& lock);
   void cut(const Lock& lock);
+  bool has_left_unread(const Lock& lock) const { return is_closed(lock) && !in_.empty(); }
+  // Cuts it. But a node's close has a time limit, and so can first wait for the end's receipt.
+  void refuse_unread(const Lock& lock);
   void give_up(const Lock& lock);
   int report_problem(const Lock& lock);
   Confirmed receipts() const;
@@ -59,6 +62,7 @@ class Stream final : public Object, public std::enable_shared_from_this<Stream> 
   bool open_ = false;
   bool got_end_ = false;
   bool wrote_end_ = false;
+  bool closed_by_node_ = false;
   // The application has left, and its peer gets a reset once `out_` is empty.
   bool cut_ = false;
   std::optional<Problem> problem_;

@@ -55,6 +55,10 @@ def test_a_listener_takes_a_whole_backlog_with_few_files_and_is_then_busy(lab, n
     python_check(lab.folder("app"), network.file, "backlog")
 
 
+def test_a_nodes_close_closes_the_streams_that_nobody_reads(lab, network):
+    python_check(lab.folder("app"), network.file, "unwatched")
+
+
 def test_a_log_that_nobody_reads_stops_no_node(lab, network):
     python_check(lab.folder("app"), network.file, "full_log")
 

@@ -318,6 +318,26 @@ async def after_a_reset(call):
         assert await visitor.close() == (call == "flush")
 
 
+async def unwatched():
+    """Neither stream is being read as the node closes."""
+    async with Node("a", "network.toml") as host, Node("b", "network.toml") as visitor:
+        listener = await listen(host)
+        reader, writer = await dial(visitor, listener.address)
+        _, far_writer = await listener.accept()
+        far_writer.write(b"whole")
+        far_writer.write_eof()
+        _, paused = await dial(visitor, listener.address)
+        paused.transport.pause_reading()
+        while writer.transport.is_reading():
+            await asyncio.sleep(0.01)
+        assert await visitor.close()
+        async with asyncio.timeout(60):
+            await writer.wait_closed()
+            with pytest.raises(lanternhouse.ClosedError):
+                await paused.wait_closed()
+        assert await reader.read() == b"whole"
+
+
 async def manners():
     """It returns with its node open and at work."""
 

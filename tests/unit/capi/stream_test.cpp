@@ -84,6 +84,26 @@ TEST(WaitingWrite, SaysHowMuchItTookIfAnotherThreadEndsTheStream) {
   EXPECT_EQ(stream->write(Bytes(1), Deadline(0)), LH_MISUSE);
 }
 
+TEST(EndedStream, OutlastsWhatItsPeerWritesWhileItsNodeClosesAndConfirmsNoneOfThat) {
+  const auto hub = std::make_shared<Hub>();
+  const auto stream = std::make_shared<Stream>(hub);
+  ManualScheduler scheduler;
+  const auto pipe = stream->open_pipe(scheduler, 0);
+  Bytes block(200'000);
+  stream->write(block, Deadline(0));
+  stream->shut_down();
+  stream->abandon();
+  for (int count = 0; count < 4; ++count) ASSERT_EQ(pipe->write(block).status, Transfer::kDone);
+  EXPECT_EQ(pipe->read(block).size, block.size());
+  EXPECT_EQ(pipe->read(block).status, Transfer::kEnded);
+  EXPECT_EQ(pipe->delivery(), Delivery::kPending);
+  EXPECT_EQ(pipe->reading(), ReadState::kPending);
+  pipe->take_receipt({.read = block.size() + 1});
+  EXPECT_EQ(pipe->reading(), ReadState::kLost);
+  EXPECT_EQ(hub->undelivered, 0);
+  EXPECT_EQ(hub->fate(), Fate::kRead);
+}
+
 TEST(FailedStream, CountsAsLostOnlyIfItsApplicationHasNotHeardOfIt) {
   for (const bool hears : {false, true}) {
     const auto hub = std::make_shared<Hub>();
