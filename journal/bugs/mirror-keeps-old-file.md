@@ -1,13 +1,24 @@
-# Open: two more ways for a mirror to keep an old file
+# Two more ways for a mirror to keep an old file
 
 **Found by** a model tester.
 
 **How it showed.** `aria2c -c` and lftp's `mirror -c` exited 0 with old copies of the same size. So did `rclone copy`, after a write to a mapped page that was already dirty.
 
-**Cause.** With `-c`, a file of the right size counts as complete, and no range is asked for. aria2 looks at nothing else, and lftp only at whether the date is later. The mapped write leaves no stamp, and `HEAD` goes by stamps.
+| Case | Cause | Fix |
+|---|---|---|
+| aria2 | It takes a file of the right size for whole, and asks for no range | A `Digest` under the plain name. It checks its copy, and fetches again. With `-x4` it then gets 412 |
+| lftp | The same, if it knows the size and its copy's date is the later | Neither the list nor `HEAD` gives it a size, so it goes by the date alone |
+| The mapping | Only the write that dirties a page leaves a stamp | Dirty pages are written out before such a program is answered, so the next write stamps. Outside ext4, XFS and Btrfs, the blocks are compared instead |
 
-**Fix.** None. The guide says to leave out `-c`.
+Only ext4 and tmpfs were run.
 
-**Untried.** Dates that rise from one `share` to the next would cure lftp, but must not show the sender's clock. Comparing every block at each `HEAD` would cure the mapping, but lets a request of a few bytes cost a read of the whole file. aria2's first request is the same with and without `-c`, so no server can cure it.
+**Found on the way.** lftp read the list's "12.0 MB" as exact, and with `--ignore-time` cut the file there and exited 0.
 
-**Test.** Expected to fail: `test_a_continued_download_replaces_a_whole_old_copy`, `test_a_second_mirror_gets_a_file_that_changed_through_a_mapping`.
+**What failed.** A chunked answer hides the size from aria2. It then leaves the old copy or part, saves under another name and exits 0. It does that with any server if its copy is the longer.
+
+**Cost.** aria2's first request for a version waits for two reads of the file, which a retry continues. Where blocks are compared, a short request costs a read of the file, one at a time for each file.
+
+**Open.** `mirror --ignore-time` has nothing left to go by, and keeps any file that it has. An exact size would mend that, and bring back the fault of `-c`.
+
+**Test.** In `test_share_downloaders.py`: `test_a_continued_download_replaces_a_whole_old_copy`, `test_a_continued_mirror_replaces_an_old_copy_and_keeps_a_right_one` and
+`test_a_second_mirror_gets_a_file_that_changed_through_a_mapping`. All failed without the fix. `test_a_mirror_that_ignores_dates_replaces_a_copy_of_another_size` is expected to fail.

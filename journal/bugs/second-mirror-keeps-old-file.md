@@ -10,6 +10,7 @@
 
 **Considered.** A date for everybody: `wget -m` keeps its copy unless the date is later, and a new `share` cannot promise that. The present time: it shows the host's clock.
 
-**Cost.** Copies have dates before 2001. Told to take only newer files, a mirror can still keep one from an earlier `share`, at another address. So can any mirror if a write through a mapping has changed none of the file's stamps.
+**Cost.** Copies have dates before 2001. Told to take only newer files, a mirror can still keep one from an earlier `share`, at another address.
 
 **Test.** `test_share_downloaders.py::test_a_second_mirror_gets_a_changed_file`.
+Its cases for rclone and lftp fail on 0.4.0.

@@ -1,8 +1,8 @@
 #include "access/proxy_dial.h"
 
 #include <fmt/core.h>
-#include <sodium.h>
 
+#include "crypto/base64.h"
 #include "proxy/socks5.h"
 
 namespace lh {
@@ -13,14 +13,6 @@ constexpr unsigned kUnauthorised = 401;
 constexpr unsigned kProxyLoginRequired = 407;
 
 constexpr const char* kLoginRefused = "wants another user name or password";
-
-std::string base64(std::string_view text) {
-  constexpr int kVariant = sodium_base64_VARIANT_ORIGINAL;
-  std::string coded(sodium_base64_encoded_len(text.size(), kVariant), '\0');
-  sodium_bin2base64(coded.data(), coded.size(), bytes_of(text).data(), text.size(), kVariant);
-  coded.pop_back();
-  return coded;
-}
 
 }  // namespace
 
@@ -96,7 +88,8 @@ void ProxyDial::ask_socks4() {
 void ProxyDial::ask_http() {
   std::string request = fmt::format("CONNECT {0} HTTP/1.1\r\nHost: {0}\r\n", target_.to_string());
   if (!proxy_.user.empty()) {
-    request += "Proxy-Authorization: Basic " + base64(proxy_.user + ":" + proxy_.password) + "\r\n";
+    request += "Proxy-Authorization: Basic " +
+               base64(bytes_of(proxy_.user + ":" + proxy_.password)) + "\r\n";
   }
   http_reply_.emplace(HttpMessage::Kind::kResponseToHead);
   exchange(bytes_of(request + "\r\n"), 1, [this] { read_http_reply(); });

@@ -4,7 +4,7 @@
 
 #include "crypto/wiped.h"
 
-// For this layer alone; the rest use hash.h. Each is finished once, into 32 bytes.
+// For this layer and for others' formats; the rest use hash.h. Each is finished once.
 namespace lh {
 
 class Sha256 {

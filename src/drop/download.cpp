@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "base/log.h"
 #include "base/random.h"
+#include "crypto/base64.h"
 #include "drop/downloaders.h"
 #include "drop/incoming_file.h"
 #include "drop/ranges.h"
@@ -70,6 +71,14 @@ std::string date_header(const Downloader& downloader, const Version& version) {
   return fmt::format("Last-Modified: {:%a, %d %b %Y %T} GMT\r\n", fmt::gmtime(version.date()));
 }
 
+// RFC 3230.
+std::string checksum_header(const Exchange& exchange, const Download& download) {
+  const auto sum = download.version.checksum(download.file, [&] { exchange.require_visitor(); });
+  if (!sum)
+    throw Error(safe_name(download.name) + " changed or could not be read before it was sent");
+  return fmt::format("Digest: SHA-256={}\r\n", base64(*sum));
+}
+
 void send_body(Exchange& exchange, Progress& progress, const Download& download, const Body& body) {
   const std::string name = safe_name(download.name);
   const std::uint64_t bytes = body.file_bytes();
@@ -125,11 +134,13 @@ void Download::answer(Exchange& exchange, Progress& progress) const {
   if (asked && asked->parts.empty()) {
     return exchange.send_head(416, 0, fmt::format("Content-Range: bytes */{}\r\n", version.size()));
   }
-  const Body body = body_of(asked, version.size());
+  Body body = body_of(asked, version.size());
+  if (downloader.needs_checksum && !named) body.headers += checksum_header(exchange, *this);
+  const bool hides_size = downloader.trusts_head_size && !named && request.method() == "HEAD";
   // Always as a download, so that no shared page runs under this address. It gives no name, which
   // aria2 would take in place of the tagged one.
   exchange.send_head(
-      asked ? 206 : 200, body.length(),
+      asked ? 206 : 200, hides_size ? std::nullopt : std::optional(body.length()),
       fmt::format("{}Accept-Ranges: bytes\r\nETag: {}\r\n{}Content-Disposition: attachment\r\n",
                   body.headers, etag, date_header(downloader, version)));
   if (request.method() != "HEAD") send_body(exchange, progress, *this, body);

@@ -11,10 +11,11 @@ constexpr Downloader kPlayer{kNever};
 
 // By the start of User-Agent.
 constexpr auto kKnown = std::to_array<std::pair<std::string_view, Downloader>>({
-    {"aria2/", {kWithAnyRange}},
+    {"aria2/", {.resumes = kWithAnyRange, .needs_checksum = true}},
     {"curl/", {kWithOpenRange}},
     {"rclone/", {.resumes = kNever, .mirrors = true, .needs_date = true}},
-    {"lftp/", {.resumes = kWithOpenRange, .mirrors = true, .needs_date = true}},
+    {"lftp/",
+     {.resumes = kWithOpenRange, .mirrors = true, .needs_date = true, .trusts_head_size = true}},
     {"wget", {.resumes = kWithOpenRange, .mirrors = true}},
     {"lavf", kPlayer},  // FFmpeg's library.
     {"libmpv", kPlayer},

@@ -18,6 +18,10 @@ struct Downloader {
   bool mirrors = false;
   // It passes over a file that it has, unless the size or the date differs.
   bool needs_date = false;
+  // Told to continue, these take any file of the right size for whole: one if it has learnt that
+  // size by HEAD, and one unless it is given a checksum.
+  bool trusts_head_size = false;
+  bool needs_checksum = false;
 };
 
 }  // namespace lh::drop

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <functional>
 
+#include "http/http_message.h"
 #include "runtime/system_loop.h"
 #include "session/pipe.h"
 
@@ -22,6 +23,8 @@ struct Ending {
   std::atomic<bool> asked = false;
   // How many bytes it has read and not refused. What it is still judging is not among them.
   std::atomic<std::uint64_t> accepted = 0;
+  // The whole request is among them.
+  std::atomic<bool> accepted_request = false;
   // The thread has written the whole response.
   std::atomic<bool> answered = false;
   // And the visitor has it.
@@ -29,6 +32,9 @@ struct Ending {
   // On either thread.
   std::function<void(bool arrived)> on_over;
 };
+
+// Whether it is whole, and brings nothing that a refusal would lose.
+bool only_asks(const HttpMessage& request);
 
 // The stream's end of that socket. It resets the stream if the thread leaves before it has
 // answered.

@@ -28,8 +28,7 @@ bool Exchange::read_head() {
     const ByteSpan bytes = receive();
     rest_ = bytes.subspan(request_.take(bytes));
   }
-  only_asks_ = request_.stage() == Stage::kComplete &&
-               (request_.method() == "GET" || request_.method() == "HEAD");
+  only_asks_ = only_asks(request_);
   if (request_.stage() != Stage::kMalformed) return true;
   send_page(400, "Bad request", "");
   return false;
@@ -70,17 +69,22 @@ void Exchange::read_body(const HttpMessage::BodySink& sink) {
   if (request_.stage() != Stage::kComplete) throw Cut();
 }
 
-void Exchange::send_head(unsigned status, std::uint64_t length, std::string_view headers) {
+void Exchange::send_head(unsigned status, std::optional<std::uint64_t> length,
+                         std::string_view headers) {
   // A second request is never read.
   const std::size_t dropped = trimmed(text_of(rest_)).empty() ? 0 : rest_.size();
-  if (status < kFirstRefusal || only_asks_) ending_.accepted = received_ - dropped;
+  if (status < kFirstRefusal || only_asks_) {
+    ending_.accepted = received_ - dropped;
+    ending_.accepted_request = true;
+  }
+  const std::string framing = length ? fmt::format("Content-Length: {}\r\n", *length) : "";
   send(bytes_of(fmt::format(
-      "HTTP/1.1 {} {}\r\nContent-Length: {}\r\n{}"
+      "HTTP/1.1 {} {}\r\n{}{}"
       "Content-Security-Policy: default-src 'none'; style-src 'unsafe-inline'; form-action 'self'; "
       "frame-ancestors 'none'\r\nX-Content-Type-Options: nosniff\r\nReferrer-Policy: "
       "no-referrer\r\n"
       "Cache-Control: no-store\r\nConnection: close\r\n\r\n",
-      status, reason_phrase(status), length, headers)));
+      status, reason_phrase(status), framing, headers)));
 }
 
 void Exchange::send(ByteSpan bytes) const {

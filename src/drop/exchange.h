@@ -24,7 +24,8 @@ class Exchange {
   void read_body(const HttpMessage::BodySink& sink);
 
   // `headers` are whole lines. No response holds a date, which would show the machine's clock.
-  void send_head(unsigned status, std::uint64_t length, std::string_view headers);
+  // Only an answer to HEAD may leave out the length.
+  void send_head(unsigned status, std::optional<std::uint64_t> length, std::string_view headers);
   void send(ByteSpan bytes) const;
   void send_page(unsigned status, std::string_view title, std::string_view html);
   // Throws Cut if the connection is gone.

@@ -144,12 +144,13 @@ void SharedFiles::send_list(Exchange& exchange, std::string_view title, const Pa
     const auto opened = find(folder / name);
     if (!opened) continue;
     const std::string link = base + percent_encoded(name);
-    const std::string size = format_size(opened->facts.st_size);
     if (!opened->is_file()) {
       rows += fmt::format("<tr><td><a href=\"{}/\">{}/</a><td><td>\n", link, escaped(name));
     } else if (for_mirror) {
-      rows += fmt::format("<tr><td><a href=\"{}\">{}</a><td>{}<td>\n", link, escaped(name), size);
+      // No size: lftp would take a rounded one for exact.
+      rows += fmt::format("<tr><td><a href=\"{}\">{}</a><td><td>\n", link, escaped(name));
     } else {
+      const std::string size = format_size(opened->facts.st_size);
       const TaggedName tagged{name, versions_.likely_tag(folder / name, opened->facts)};
       rows += fmt::format(
           "<tr><td><a href=\"{0}\" download=\"{1}\">{1}</a><td>{2}<td><a href=\"{3}\">latest</a>\n",
@@ -163,7 +164,13 @@ void SharedFiles::send_list(Exchange& exchange, std::string_view title, const Pa
 void SharedFiles::send_file(Exchange& exchange, const Path& asked, const Opened& opened,
                             const std::optional<std::string>& tag) {
   const Version::Pace pace = [&exchange] { exchange.require_visitor(); };
-  const auto version = versions_.of(asked, opened.file.get(), opened.facts, pace);
+  // These keep their copy while the date or checksum stands, so that must follow every change.
+  const Downloader downloader = Downloader::of(exchange.request());
+  const bool may_keep_copy = (downloader.needs_date || downloader.needs_checksum) && !tag &&
+                             !exchange.request().header("range");
+  const bool compares = may_keep_copy && !stamp_next_write(opened.file.get());
+  const auto version = versions_.of(asked, opened.file.get(), opened.facts, pace,
+                                    compares ? Version::Look::kNow : Version::Look::kIfStamped);
   if (tag && tag != version->tag()) {
     return exchange.send_page(410, "This file has changed", way_back(asked.parent_path()));
   }

@@ -1,5 +1,8 @@
 #include "drop/versions.h"
 
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -58,6 +61,16 @@ std::time_t date_after(const Version* last, const std::string& tag) {
 
 }  // namespace
 
+// Only the write that dirties a page leaves a stamp, and writing the page out makes it clean.
+bool stamp_next_write(int file) {
+  constexpr auto kKnownToStamp =
+      std::to_array<std::uint32_t>({EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC});
+  struct statfs system {};
+  return fstatfs(file, &system) == 0 &&
+         std::ranges::count(kKnownToStamp, static_cast<std::uint32_t>(system.f_type)) > 0 &&
+         sync_file_range(file, 0, 0, SYNC_FILE_RANGE_WRITE_AND_WAIT) == 0;
+}
+
 Version::Version(const struct stat& facts, std::string tag, const Version* last)
     : tag_(std::move(tag)),
       date_(date_after(last, tag_)),
@@ -70,8 +83,8 @@ bool Version::may_be(const struct stat& facts) {
   return !outdated_ && looks_alike(facts, facts_);
 }
 
-bool Version::is_in(int file, const Pace& pace) {
-  return check(std::unique_lock(mutex_), file, false, pace);
+bool Version::is_in(int file, const Pace& pace, Look look) {
+  return check(std::unique_lock(mutex_), file, look, pace);
 }
 
 std::optional<ByteSpan> Version::read(int file, std::uint64_t at, Bytes& buffer, const Pace& pace) {
@@ -84,18 +97,34 @@ std::optional<ByteSpan> Version::read(int file, std::uint64_t at, Bytes& buffer,
     outdated_ |= blocks_.try_emplace(start, digest).first->second != digest;
     if (!completing_ && blocks_.size() * kBlock >= size_) completing_ = start;
   }
-  if (!check(std::move(lock), file, start == completing_, pace)) return std::nullopt;
+  const Look look = start == completing_ ? Look::kOnceMore : Look::kIfStamped;
+  if (!check(std::move(lock), file, look, pace)) return std::nullopt;
   return block.empty() ? block : block.subspan(at - start);
 }
 
-bool Version::check(std::unique_lock<std::mutex> lock, int file, bool is_last, const Pace& pace) {
+std::optional<ByteArray<32>> Version::checksum(int file, const Pace& pace) {
+  const std::lock_guard turn(sum_mutex_);
+  for (Bytes buffer; summed_ < size_;) {
+    pace();
+    const auto block = read(file, summed_, buffer, pace);
+    if (!block || block->empty()) return std::nullopt;
+    sum_.add(*block);
+    summed_ += block->size();
+  }
+  ByteArray<32> sum{};
+  Sha256(sum_).finish(sum);
+  return sum;
+}
+
+bool Version::check(std::unique_lock<std::mutex> lock, int file, Look look, const Pace& pace) {
   struct stat now {};
   if (outdated_ || fstat(file, &now) != 0 || !looks_alike(now, facts_)) return false;
-  const std::size_t needed = is_last ? blocks_.size() : 0;
+  const std::size_t needed = look == Look::kOnceMore ? blocks_.size() : 0;
   const std::uint64_t too_early = passes_begun_;
   const auto is_checked = [&] {
     return outdated_ || last_pass_ > too_early ||
-           (compared_ >= needed && since_epoch(now.st_ctim) == since_epoch(facts_.st_ctim));
+           (look != Look::kNow && compared_ >= needed &&
+            since_epoch(now.st_ctim) == since_epoch(facts_.st_ctim));
   };
   while (!is_checked()) {
     lock.unlock();
@@ -131,14 +160,14 @@ void Version::compare_blocks(std::unique_lock<std::mutex>& lock, int file, const
 }
 
 std::shared_ptr<Version> Versions::of(const std::string& path, int file, const struct stat& facts,
-                                      const Version::Pace& pace) {
+                                      const Version::Pace& pace, Version::Look look) {
   std::unique_lock lock(mutex_);
   std::shared_ptr<Version>& latest = latest_[path];
   // Checking can be slow, and another download may bring a version meanwhile.
   for (std::shared_ptr<Version> tried; tried != latest;) {
     tried = latest;
     lock.unlock();
-    if (tried->is_in(file, pace)) return tried;
+    if (tried->is_in(file, pace, look)) return tried;
     lock.lock();
   }
   return latest = std::make_shared<Version>(facts, tag_after(path, latest.get()), latest.get());

@@ -10,6 +10,7 @@
 #include <string>
 
 #include "crypto/hash.h"
+#include "crypto/sha256.h"
 
 namespace lh::drop {
 
@@ -24,6 +25,8 @@ class Version {
   static constexpr std::size_t kBlock = std::size_t{256} << 10;
   // Called between the blocks of a long check, which it ends by throwing.
   using Pace = std::function<void()>;
+  // When the blocks are compared.
+  enum class Look : std::uint8_t { kIfStamped, kOnceMore, kNow };
 
   Version(const struct stat& facts, std::string tag, const Version* last);
 
@@ -36,11 +39,13 @@ class Version {
   std::uint64_t size() const { return size_; }
   // False if a file with those stamps cannot be this version. It reads nothing.
   bool may_be(const struct stat& facts);
-  // Whether an open file is this version, as far as its stamps call for a look.
-  bool is_in(int file, const Pace& pace);
+  // Whether an open file is this version, as far as `look` goes.
+  bool is_in(int file, const Pace& pace, Look look = Look::kIfStamped);
   // The bytes from `at` to the end of their block, in `buffer`. Nothing if the file is no longer
   // this version, and none if it cannot be read.
   std::optional<ByteSpan> read(int file, std::uint64_t at, Bytes& buffer, const Pace& pace);
+  // Its SHA-256, unless `read` fails. If `pace` ends it, the next call goes on from there.
+  std::optional<ByteArray<32>> checksum(int file, const Pace& pace);
 
  private:
   using Digests = std::map<std::uint64_t, Digest>;
@@ -51,13 +56,16 @@ class Version {
     struct stat facts {};
   };
 
-  bool check(std::unique_lock<std::mutex> lock, int file, bool is_last, const Pace& pace);
+  bool check(std::unique_lock<std::mutex> lock, int file, Look look, const Pace& pace);
   void compare_blocks(std::unique_lock<std::mutex>& lock, int file, const Pace& pace);
 
   const std::string tag_;
   const std::time_t date_;
   const bool is_first_;
   const std::uint64_t size_;
+  std::mutex sum_mutex_;
+  Sha256 sum_;
+  std::uint64_t summed_ = 0;
   // One pass runs at a time, beside the downloads, and serves all who asked before it began. If
   // its download ends, the next goes on with it.
   std::mutex pass_mutex_;
@@ -76,12 +84,16 @@ class Version {
   std::optional<std::uint64_t> completing_;
 };
 
+// Makes the next write through any mapping stamp the file. False if its file system may not.
+bool stamp_next_write(int file);
+
 // The latest version of each shared file. Any thread may use it.
 class Versions {
  public:
   // The version of an open file, whose `facts` are those of a moment ago.
   std::shared_ptr<Version> of(const std::string& path, int file, const struct stat& facts,
-                              const Version::Pace& pace);
+                              const Version::Pace& pace,
+                              Version::Look look = Version::Look::kIfStamped);
   // The tag that `of` would give, unless the file has changed in a way that only reading shows. It
   // stores nothing, so a list of many files costs no memory.
   std::string likely_tag(const std::string& path, const struct stat& facts) const;

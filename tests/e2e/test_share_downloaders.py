@@ -5,7 +5,9 @@ import mmap
 import os
 import shutil
 import subprocess
+import tempfile
 import wave
+from pathlib import Path
 
 import pytest
 from harness import eventually, known_issue, promised, read_exactly, run
@@ -58,6 +60,7 @@ def contents(folder):
         "rclone copy --http-url {} :http: .",
         "rclone copy --http-url {} :http:photos photos",
         "lftp -c 'open {}; mirror . .'",
+        "lftp -c 'open {}; mirror --ignore-time . .'",
         "lftp -c 'open {}; mirror --parallel=4 --use-pget-n=4 photos'",
         "wget -r -l inf -nH {} && find -name index.html -delete",
     ],
@@ -113,20 +116,47 @@ def test_a_second_mirror_gets_a_changed_file(address, folder, home, fetch, comma
         assert contents(home) == contents(folder)
 
 
-@known_issue
-def test_a_second_mirror_gets_a_file_that_changed_through_a_mapping(address, folder, home, fetch):
-    with open(folder / "report.pdf", "r+b") as file, mmap.mmap(file.fileno(), 0) as mapped:
-        for version in b"old", b"new":
+@pytest.mark.parametrize("in_memory", [False, True], ids=["disk", "tmpfs"])
+@pytest.mark.parametrize("command", ["rclone copy --http-url {} :http: .", "aria2c -c {}table"])
+def test_a_second_mirror_gets_a_file_that_changed_through_a_mapping(
+    lab, network, folder, home, fetch, command, in_memory
+):
+    if in_memory:
+        folder = Path(lab.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm")))
+    (folder / "table").write_bytes(bytes(600_000))
+    _, address = start(lab, network, folder, "share", "table")
+    with open(folder / "table", "r+b") as file, mmap.mmap(file.fileno(), 0) as mapped:
+        for version in b"old", b"new", b"end":
             mapped[:3] = version
-            assert fetch("rclone copy --http-url {} :http: .", f"http://{address}/") == 0
-    with promised():
-        assert contents(home) == contents(folder)
+            assert fetch(command, f"http://{address}/") == 0
+            assert contents(home) == contents(folder)
 
 
-@known_issue
 def test_a_continued_download_replaces_a_whole_old_copy(address, folder, home, fetch):
     (home / "report.pdf").write_bytes(bytes(len(REPORT)))
-    status = fetch("aria2c -c {}", f"http://{address}/report.pdf")
+    assert fetch("aria2c -c {}", f"http://{address}/report.pdf") == 0
+    assert contents(home) == contents(folder)
+
+
+@pytest.mark.parametrize("size", [12, len(REPORT)])
+def test_a_continued_mirror_replaces_an_old_copy_and_keeps_a_right_one(
+    address, folder, home, fetch, size
+):
+    """The old copy's date is the later one, as that of an earlier `share` may be."""
+    (folder / "report.pdf").write_bytes(REPORT[:size])
+    (copy := home / "report.pdf").write_bytes(bytes(size))
+    changes = set()
+    for options in "-c", "-c", "":
+        assert fetch(f"lftp -c 'open {{}}; mirror {options} . .'", f"http://{address}/") == 0
+        assert contents(home) == contents(folder)
+        changes.add(copy.stat().st_ctime_ns)
+    assert len(changes) == 1
+
+
+@known_issue
+def test_a_mirror_that_ignores_dates_replaces_a_copy_of_another_size(address, folder, home, fetch):
+    (home / "report.pdf").write_bytes(b"old")
+    status = fetch("lftp -c 'open {}; mirror --ignore-time . .'", f"http://{address}/")
     with promised():
         assert status != 0 or contents(home) == contents(folder)
 
