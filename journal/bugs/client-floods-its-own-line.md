@@ -30,3 +30,4 @@ The queue that remains at a batch of one is now taken to be other traffic's.
 **Left.** The quiet sessions of such a client still ask for new circuits when their pings queue. The pace keeps those from filling the line.
 
 **Tests.** `LinePaceTest.*`, `ThinClient.*`.
+With the pace undone, five of the first fail, and so do the second's burst and its guard's death.

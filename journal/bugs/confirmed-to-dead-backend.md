@@ -13,3 +13,4 @@ A host also declines a promise that is asked for ahead, so clients of 0.4.0 get 
 Requests that leave with their Open never used a lease.
 
 **Test.** `test_outages.py::test_a_busy_session_*`. They replace a test that required a confirmation while the host was frozen.
+Both fail on 0.4.0.

@@ -26,3 +26,4 @@ The host cannot learn a backlog except by overfilling it. So the cost stays, as 
 **Limits.** Health probes, other hosts and the backend's other clients take no turn, so many of those at once can still overfill it.
 
 **Test.** `test_distant_backends.py::test_a_crowd_that_is_larger_than_its_backlog_is_served_or_busy`.
+It fails on 0.4.0.

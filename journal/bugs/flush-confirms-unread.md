@@ -12,3 +12,4 @@ without which a flush beside a steady writer could not tell when its own bytes h
 **Cost.** A flush to a backend that its host cannot see never gives `LH_OK`.
 
 **Test.** `test_endings.py::test_every_interface_tells_what_became_of_a_message`.
+It fails on 0.4.0.

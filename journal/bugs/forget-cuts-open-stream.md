@@ -11,3 +11,4 @@
 **Cost.** The key stays in memory until the session ends.
 
 **Test.** `KeysThatStandInShortPeriods.AStreamOutlastsTheClientKeyThatOpenedIt`.
+It fails with the fix undone.

@@ -47,6 +47,10 @@ to the port is listed under another address, so it would hang. That harms more u
 - The dial is an ordinary one. When the caller gave up after the scan and another socket listened at its port, the forward joined that socket, in 26 of 30 tries.
   Another user would so get the owner's keys. A second look after the dial would show that, but a stall can delay it until the socket has closed, which is the bug again.
 
+**A further trial** mended the first of those, and not the second. The listener's count of drops, in `SO_MEMINFO`, showed 30 of 30 callers and takes under 1 µs to read, so a scan is needed only when it rises.
+No event comes with it, so even a sleeping client would still poll. A dial that met another listener had the same state, options and counts of segments as a simultaneous open. After a stall of 0.15 s, the second look named 0 of 30 callers.
+So this design can make the loss rarer, but ends it only by risking the owner's keys.
+
 **Done.** A forward says as it starts if this system cannot name a closed caller.
 
 **Test.** `test_local_users.py::test_a_forward_says_at_its_start_if_it_cannot_name_a_closed_caller`, and `test_local_users.py::test_a_forward_knows_who_closed_where_the_kernel_does_not_say`, an expected failure.

@@ -18,3 +18,4 @@ Sending only new visits to the standby is no way out, since that is all that yie
 every socket looks the same. The host must yield in one case and must not in the other, and the worker stirs only for a byte, an end or a reset on that very connection. Each of those spoils the transfer.
 
 **Test.** `test_health.py::test_a_transfer_that_pauses_is_neither_cut_nor_a_failure`, `BackendUseTest.*` and `BackendUse/WaitingRequest.*`. The first takes over five cases that required such a transfer to be cut.
+All five fail on 0.4.0.

@@ -13,3 +13,4 @@
 **Cost.** A server that ignores both `Connection: close` and the end of its input keeps a stream for each upload, as it does without keep-alive.
 
 **Test.** `HttpEnding.AnAnsweredUploadHasNoTimeLimitAndCountsAsAFile`, and `test_proxy_endings.py::test_an_upload_that_is_answered_first_arrives_whole`.
+The first fails with the fix undone, and the second on 0.4.0.

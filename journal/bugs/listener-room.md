@@ -9,3 +9,4 @@
 **Fix.** `ListenerRoom` stands in for the files. A promise keeps a place in the backlog, and a stream whose promise has run out waits, as it does for a socket's backlog.
 
 **Test.** `test_library.py::test_a_listener_takes_a_whole_backlog_with_few_files_and_is_then_busy`.
+It fails on 0.4.0.

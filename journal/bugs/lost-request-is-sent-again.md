@@ -18,3 +18,4 @@ of a long upload was followed by a reset, with the same effect as in the second 
 **Cost.** A `GET` on a kept connection takes one more round trip if the host has confirmed nothing for 10 s. One that is lost shows an error page, where the browser used to hide that.
 
 **Test.** `HttpEnding.ALostRequestThatItsProgramWouldRepeatIsInDoubt`, and in `test_proxy_endings.py`, `test_a_lost_request_is_not_sent_again` and `test_an_answer_reaches_a_program_that_first_sends_all`.
+The first fails with the fix undone, and the others on 0.4.0.

@@ -15,3 +15,4 @@ Each may always have one read of 4 KiB under way.
 **Cost.** While over half of the default budget is used, more than 30 senders each have less than the least window.
 
 **Test.** `Windows.SendersThatAreShortOfMemoryWait`.
+It fails with the fix undone.

@@ -12,3 +12,4 @@ Python resets a failed stream at once, so it keeps its own list of those that ha
 **Cost.** A service that runs for long gets `LH_RESET` at its close if any visitor ever left before an answer had arrived.
 
 **Test.** `FailedStream.CountsAsLostOnlyIfItsApplicationHasNotHeardOfIt`, and `test_endings.py::test_every_interface_tells_what_became_of_a_message`.
+The first fails with the fix undone, and the second on 0.4.0.

@@ -12,3 +12,4 @@ If the stream ends first, the connection still goes back, and its reader loses n
 **Cost.** A reader that pauses in a response's last 256 KiB keeps its stream meanwhile, as it does earlier in the response.
 
 **Test.** `HttpEnding.AResponseIsNotDeliveredUntilTheKeptConnectionHasTakenIt`, and `test_endings.py::test_share_tells_what_became_of_a_download`.
+The first fails with the fix undone, and the second on 0.4.0.
