@@ -112,13 +112,14 @@ void Motions::vote(const wire::Motion& motion, bool in_favour) {
   try {
     save(changed, checked);
   } catch (const Error& error) {
-    // The write may have failed after the new list took the old one's place.
+    // Only a write that works shows that the new list is not on the disk.
     try {
       save(motions_, checked_);
     } catch (const Error&) {
       throw UnknownOutcome(fmt::format(
           "the outcome is unknown: {}; the change is not in force now, but the disk may hold it, "
-          "and then a restart would put it in force; once the disk works, give the vote or the "
+          "and then a power cut or restart could put it in force; once the disk works, give the "
+          "vote or the "
           "withdrawal that you want",
           error.what()));
     }
@@ -136,7 +137,8 @@ void Motions::review() {
 
 void Motions::save(const std::vector<wire::Motion>& motions, Height checked) {
   unsaved_ = true;
-  wire::save(file_, StoredMotions{motions, checked});
+  replace_file(file_, wire::stored_form(StoredMotions{motions, checked}),
+               motions == motions_ ? IfUnsynced::kNew : IfUnsynced::kOld);
   unsaved_ = false;
 }
 

@@ -2,6 +2,7 @@
 
 #include <sodium.h>
 
+#include <atomic>
 #include <mutex>
 
 #include "base/disk_hold.h"
@@ -57,8 +58,9 @@ class SavedFile::Slot {
   const Path& path() const { return path_; }
   void make_folder_too() { makes_folder_ = true; }
 
-  void fill(Bytes content) {
+  void fill(Bytes content, IfUnsynced left = IfUnsynced::kNew) {
     const std::lock_guard lock(filling_);
+    left_ = left;
     erase(content_);
     content_ = std::move(content);
   }
@@ -79,7 +81,7 @@ class SavedFile::Slot {
     if (reread_ != nullptr) failure_of([&] { agrees = reread_(path_) == content; });
     const auto failure = failure_of([&] {
       if (makes_folder_) make_private_folder(path_.parent_path());
-      replace_file(path_, content);
+      replace_file(path_, content, left_);
     });
     // An earlier write may have failed only to sync.
     return failure && agrees ? failure_of([&] { sync_parent(path_); }) : failure;
@@ -100,6 +102,7 @@ class SavedFile::Slot {
   bool makes_folder_ = false;
   std::mutex filling_;
   std::optional<Bytes> content_;
+  std::atomic<IfUnsynced> left_ = IfUnsynced::kNew;
   std::mutex writing_;
   std::optional<std::string> failure_;
 };
@@ -115,8 +118,8 @@ const Path& SavedFile::path() const { return slot_->path(); }
 
 void SavedFile::make_folder_too() { slot_->make_folder_too(); }
 
-void SavedFile::save(Bytes content, DiskDone done) {
-  slot_->fill(std::move(content));
+void SavedFile::save(Bytes content, DiskDone done, IfUnsynced left) {
+  slot_->fill(std::move(content), left);
   write(std::move(done));
 }
 

@@ -33,7 +33,7 @@ class SavedFile {
   // Before the first save. Each try at writing then makes the file's folder, if it is missing.
   void make_folder_too();
   // `done` runs once this content or a later one is on the disk, or has failed to get there.
-  void save(Bytes content, DiskDone done = {});
+  void save(Bytes content, DiskDone done = {}, IfUnsynced left = IfUnsynced::kNew);
   // Waits for the disk. False if it refuses, and then it is for the caller to try again.
   [[nodiscard]] bool save_now(Bytes content);
   // Of the last write to end.

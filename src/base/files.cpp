@@ -83,6 +83,25 @@ bool finish_creating(const Path& path, bool created) {
   return created;
 }
 
+// Undoing this writes no content, so it works on a disk that has begun to refuse that. False if
+// the names cannot be exchanged, and then nothing has changed.
+bool replace_or_undo(const Path& draft, const Path& path) {
+  std::error_code unknown;
+  const auto type = symlink_status(path, unknown).type();
+  if (type == std::filesystem::file_type::directory) return false;
+  const bool is_new = type == std::filesystem::file_type::not_found;
+  if (renameat2(AT_FDCWD, draft.c_str(), AT_FDCWD, path.c_str(), is_new ? 0 : RENAME_EXCHANGE) != 0)
+    return false;
+  try {
+    sync_parent(path);
+  } catch (const Error&) {
+    std::ignore = is_new ? unlink(path.c_str()) : rename(draft.c_str(), path.c_str());
+    throw;
+  }
+  unlink(draft.c_str());
+  return true;
+}
+
 }  // namespace
 
 void sync_parent(const Path& path) {
@@ -115,11 +134,12 @@ void remove_linked_draft(const Path& path) {
 }
 
 // One name for every draft, so that what a crash left of an old key or roster goes with the next.
-void replace_file(const Path& path, ByteSpan content) {
+void replace_file(const Path& path, ByteSpan content, IfUnsynced left) {
   const std::string draft = path.string() + ".draft";
   unlink(draft.c_str());
-  if (write_new(draft, content) && rename(draft.c_str(), path.c_str()) == 0) {
-    return sync_parent(path);
+  if (write_new(draft, content)) {
+    if (left == IfUnsynced::kOld && replace_or_undo(draft, path)) return;
+    if (rename(draft.c_str(), path.c_str()) == 0) return sync_parent(path);
   }
   const int code = errno;
   unlink(draft.c_str());

@@ -21,9 +21,13 @@ void sync_parent(const Path& path);
 // Does nothing if it is missing.
 void remove_file(const Path& path);
 
+// What a file holds if only the last step of replacing it fails, the sync of its folder. After a
+// power cut it may then hold either. kOld takes a file system that can exchange two names.
+enum class IfUnsynced : std::uint8_t { kNew, kOld };
+
 // Both write for the owner alone, all or nothing, and return once the file is on disk.
 // Only one process at a time may replace a given file.
-void replace_file(const Path& path, ByteSpan content);
+void replace_file(const Path& path, ByteSpan content, IfUnsynced left = IfUnsynced::kNew);
 // Never overwrites: returns false if the file exists. Where a file must have a name, as on FAT, NFS
 // and FUSE, a killed writer leaves a draft, PATH.unfinished, until the next one comes.
 [[nodiscard]] bool create_file(const Path& path, ByteSpan content);

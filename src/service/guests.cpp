@@ -105,7 +105,8 @@ void Guests::save(const DiskDone& done) {
     if (!failure) edit_.reset();
     done(failure);
   };
-  file_->save(stored_form(wanted()), within(scheduler_, kLongestWrite, lifetime_.guard(saved)));
+  file_->save(stored_form(wanted()), within(scheduler_, kLongestWrite, lifetime_.guard(saved)),
+              joining_.empty() ? IfUnsynced::kNew : IfUnsynced::kOld);
 }
 
 // The disk's thread works in order, so this reads what the next write replaces.

@@ -98,6 +98,15 @@ def test_an_allow_that_fails_after_its_rename_lets_nobody_in(lab, network, clien
     assert not private.admits()
 
 
+def test_an_allow_that_cannot_be_written_back_is_not_in_the_list(lab, network, client):
+    private = Private(lab, network, client)
+    # The new list is synced. Its folder is not, and nor is the old list.
+    paths = ["-P", private.file.parent, "-P", f"{private.file}.draft"]
+    with faulty_syncs(private.host.pid, "error=EIO:when=2+", *paths):
+        assert "outcome is unknown" in private.allow(status=1).stderr
+        assert not private.file.exists() or "alice" not in private.file.read_text()
+
+
 def test_a_reload_reads_the_list_of_a_service_that_was_added(lab, network, client):
     private = Private(lab, network, client, added=True)
     private.allow()

@@ -204,21 +204,20 @@ def assert_a_restart_casts_no_failed_vote(network, authority):
     assert STRANGER not in barred
 
 
-def test_a_vote_that_could_not_be_written_back_is_unknown_until_it_is_withdrawn(lab):
-    network = lab.network(relays=12)
-    authority = network.authorities()[0]
-    words = ["authority", "vote", "--json", "--state", authority.state, "bar", STRANGER]
+@pytest.mark.parametrize("has_voted", [False, True])
+def test_a_vote_that_could_not_be_written_back_is_not_cast_by_a_restart(lab, has_voted):
+    network = lab.network(relays=12, authorities=1)
+    [authority] = network.authorities()
+    bar = ["authority", "vote", "--json", "--state", authority.state, "bar"]
+    if has_voted:
+        run(*bar, "ef" * 32)
+        eventually(lambda: seen_by(authority)["barred"], "the first vote")
     # The new list is synced. Its folder is not, and nor is the old list.
     paths = ["-P", authority.state, "-P", authority.state / "motions.draft"]
     with faulty_syncs(authority.pid, "error=EIO:when=2+", *paths):
-        assert json.loads(run(*words, status=1).stdout)["error"] == "unknown"
+        assert json.loads(run(*bar, STRANGER, status=1).stdout)["error"] == "unknown"
         network.kill(authority)
-    network.start(authority)
-    assert seen_by(authority)["waiting"] == [f"bar {STRANGER}"]
-    eventually(lambda: run(*words, "--withdraw", status=None).returncode == 0, "the withdrawal")
-    network.kill(network.node(authority.name))
-    network.start(authority)
-    assert seen_by(authority)["waiting"] == []
+    assert_a_restart_casts_no_failed_vote(network, authority)
 
 
 def test_a_vote_that_failed_is_not_cast_by_a_restart(lab):

@@ -24,7 +24,7 @@ void remove_file(const Path& path) {
   if (node.on) node.files.erase(path.string());
 }
 
-void replace_file(const Path& path, ByteSpan content) {
+void replace_file(const Path& path, ByteSpan content, IfUnsynced /*left*/) {
   sim::Node& node = sim::Acting::node();
   if (node.on)
     node.files.insert_or_assign(path.string(), sim::File(content, node.machine.last_large_file()));
