@@ -18,6 +18,9 @@ These would remove it, and none was built:
 
 **What failed.** The checker first had an empty environment. A relay that finds its libraries by `LD_LIBRARY_PATH` could not load it, and so never opened its store after a restart.
 
-**Cost.** The check reads the records twice, and needs `/proc`. Without it the file is kept, and stays shut.
+**In 0.4.1.** Without `/proc` the checker could not be started, and the store stayed shut. It is now started by the path that the relay was, and `test_a_relay_without_proc_opens_its_store` fails without that.
+The jump stays. Another engine would leave a store that 0.4.0 cannot read, and a node must be able to go back.
+
+**Cost.** The check reads the records twice.
 
 **Test.** `LmdbStoreTest.AfterAFaultLmdbIsNotEvenAskedToClose`, `test_node_health.py::test_the_store_is_checked_by_a_fresh_program` and `test_a_relay_that_needs_a_library_path_opens_its_store`. `LmdbStoreTest.AfterDamageHoldsAllOrNothing` is unchanged.

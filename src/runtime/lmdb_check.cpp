@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <sodium.h>
+#include <sys/auxv.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -46,6 +47,8 @@ pid_t start_checker(const Path& file, std::size_t most_bytes) {
     if (std::string_view(*entry).starts_with("LD_LIBRARY_PATH=")) environment.push_back(*entry);
   }
   environment.push_back(nullptr);
+  // NOLINTNEXTLINE(performance-no-int-to-ptr): that is how the kernel gives it.
+  const char* const started_as = reinterpret_cast<const char*>(getauxval(AT_EXECFN));
   const pid_t child = fork();
   if (child != 0) return child;
   const rlimit no_core{};
@@ -53,7 +56,8 @@ pid_t start_checker(const Path& file, std::size_t most_bytes) {
   const rlimit time{kCheckSeconds, 2 * kCheckSeconds};
   setrlimit(RLIMIT_CPU, &time);
   close_range(STDERR_FILENO, ~0U, 0);
-  execle("/proc/self/exe", "lanternhouse-store-check", nullptr, environment.data());
+  for (const char* program : {"/proc/self/exe", started_as})
+    execle(program, "lanternhouse-store-check", nullptr, environment.data());
   _exit(1);
 }
 

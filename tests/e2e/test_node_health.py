@@ -7,6 +7,7 @@ import subprocess
 
 import pytest
 from harness import BINARY, Host, eventually, run
+from harness.apps import is_sanitized
 from harness.drops import after
 from harness.scenarios import needs_namespaces
 from harness.valves import Valve
@@ -48,6 +49,13 @@ def test_a_relay_that_needs_a_library_path_opens_its_store(lab):
     shutil.copy(library, folder)
     hidden = after(f"mount --bind /dev/null {library}")
     assert_a_restarted_relay_opens_its_store(lab, [*hidden, "env", f"LD_LIBRARY_PATH={folder}"])
+
+
+@needs_namespaces
+def test_a_relay_without_proc_opens_its_store(lab):
+    if is_sanitized():
+        pytest.skip("the sanitizers need /proc")
+    assert_a_restarted_relay_opens_its_store(lab, after("mount -t tmpfs none /proc"))
 
 
 def test_a_relay_with_a_hung_disk_is_unwell(lab):
