@@ -20,5 +20,9 @@ running; a client for 3 to 6 minutes. `test_pins.py` moved hosts and expected th
 clients with stepped clocks, and a unit test covers hosts. Whoever sets routes can still halve the candidates, or
 choose the IP version.
 
-**Test.** `SeclusionTest.AMissingRouteAddsAGuardOnlyAfterTheSeclusion`,
+**Narrowed in 0.4.1.** The wait must stay, since a hostile DHCP server can fake the move. So the guard is drawn beforehand: a colour's last place goes to a relay with IPv6 if neither other has it.
+With IPv6 on half of the weight, 23% of hosts lacked one in some colour, and now none does. If a part s of the weight has it, and q = 1 − s, such a relay's chance rises by 1 / (1 − q³) over many draws.
+That is 1.14 at a half, but 1.7 at a quarter and 3.7 at a tenth, so under a half the draw stays as it was, and so does the wait.
+
+**Test.** `GuardsWithIpv6.*`, of which two fail without the fix and one is expected to fail. `SeclusionTest.WhoeverTakesTheRoutesToItsGuardsAwayMustWaitOutTheSeclusion`, which is the attack and not a move,
 `SeclusionTest.WhoeverHandsOutRoutesCannotPickTheGuards`. Expected to fail: `SeclusionTest.WhoeverHandsOutRoutesCanNarrowTheDrawOfGuards`.

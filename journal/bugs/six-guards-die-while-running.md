@@ -12,13 +12,29 @@
 **Later.** A running client now [asks other relays](../roster-search.md) in seconds. A host's wait is what keeps its address from being linked to its services, so it stays on purpose.
 `status` names `rejoin`, with which its operator ends it without a restart.
 
-**Weighed for 0.4.1,** on paper. None was built.
+**Fixed in 0.4.1, for a host that was off.** After 12 hours off or more, the wait is 10 to 20 minutes. And after any wait, the first four outsiders are asked 30 s apart, where they took 30 to 60 minutes.
+They are the same three relays and an authority. This was first rejected, since NTP can forge time off. But that did not ask what the wait gives in each case:
+
+| The guards | With the long wait | Now |
+|---|---|---|
+| Have left | An outsider sees the address, the roster's height, and the service's return | The same outsider sees the same, sooner |
+| Are blocked on the line of a running host | An outsider is asked after 2 hours | The same, whatever the clock and however often it restarts, since a wait that has begun is stored |
+| Are blocked as it starts, after a real or forged absence | After 2 hours | After 10 minutes. Whoever runs the line knows the address already, and could have blocked for longer |
+| Are out of reach, since its own line is not up yet | Nobody is asked for 2 hours | Nobody for 10 minutes. Then an outsider sees the address if the line returns within 1.5 s of a turn: about 0.2% of the rest of those 2 hours (calculated) |
+
+With 36 real relays whose clocks had all moved on by two days, a host served again 690 s after its start (one run).
+No guard moves for it: that still takes the roster's word. A clock that was already wrong when the host stopped counts for nothing, since the stored offset is taken off.
+
+**What is left.** A running host, one that slept, and one that was stopped during an outage wait as before. Their guards' death looks just like a block, so any shorter wait is the attacker's too.
+
+**Weighed on paper,** and not built:
 
 | Cure | Why not |
 |---|---|
-| Count time switched off towards the wait | Only the wall clock can tell that time. Whoever runs the host's line can set that by NTP and block its guards, and so have it dial an outsider at its next start |
+| Ask at once after an absence | After a power cut the router comes up minutes after the host, so outsiders would often race the guards |
 | Ask at once, and wait before publishing | The outage is as long. Only a wait of hours hides which service came back |
-| Ask outsiders faster after the wait, as a client does with an old roster | It saves under an hour, since every fourth turn is an authority's, and brings that turn sooner too |
+| Go down all 32 outsiders, as a client does | Relays that stay for days are few, and an attacker's do. With 5% of the weight, it would be the one to answer in over a third of two-day absences |
 | Keep more guards in reserve | Twelve would make two days' chance 35%, and double the relays that may learn the address |
 
-**Test.** Expected to fail: `test_a_running_host_outlasts_the_death_of_all_its_guards`. Also `test_without_pins.py::test_rejoin_brings_back_a_host_whose_guards_have_all_died` and `::test_a_running_client_outlasts_the_death_of_all_its_guards`.
+**Test.** These fail without the fix: `SeclusionTest.AHostThatWasOffForDaysAsksThreeRelaysAndAnAuthorityWithinMinutes` and `test_a_host_whose_guards_left_in_two_days_off_is_back_by_itself`.
+`SeclusionTest.NeitherAShorterAbsenceNorAClockSetForwardInAnOutageShortensTheWait` holds the limit. Expected to fail: `test_a_running_host_outlasts_the_death_of_all_its_guards`. Also `test_without_pins.py::test_rejoin_brings_back_a_host_whose_guards_have_all_died` and `::test_a_running_client_outlasts_the_death_of_all_its_guards`.

@@ -95,6 +95,34 @@ std::uint32_t least_fast(const Roster& roster, const Roster::Filter& fits) {
   return std::min(weights[kFewestFast - 1], median_weight(roster.state(), counts));
 }
 
+bool has_ipv6(const RelayInfo& relay) {
+  return !std::ranges::all_of(relay.addresses, &Endpoint::is_v4);
+}
+
+// If it were rarer, an attacker would gain much by having it.
+bool is_ipv6_common(const Roster& roster, const Roster::Filter& fits) {
+  const std::vector<std::uint64_t> weights = drawing_weights(roster.state());
+  std::uint64_t with = 0;
+  std::uint64_t without = 0;
+  for (std::size_t i = 0; i < weights.size(); ++i) {
+    const RelayInfo& relay = roster.relays()[i];
+    if (usable(relay, Purpose::kGuard) && fits(relay))
+      (has_ipv6(relay) ? with : without) += weights[i];
+  }
+  return with > 0 && with >= without;
+}
+
+bool next_needs_ipv6(std::span<const PinnedRelays::Pin> pins, const Roster& roster,
+                     const PinnedRelays::Rules& rules, const auto& is_lost) {
+  std::size_t kept = 0;
+  for (const PinnedRelays::Pin& pin : pins) {
+    if (is_lost(pin)) continue;
+    if (has_ipv6(*roster.find(pin.id))) return false;
+    ++kept;
+  }
+  return rules.wants_ipv6 && kept + 1 == rules.count && is_ipv6_common(roster, rules.fits);
+}
+
 }  // namespace
 
 bool PinnedRelays::contains(const NodeId& id) const {
@@ -121,8 +149,9 @@ bool PinnedRelays::update(const Roster& roster, Random& random, const Rules& rul
     const RelayInfo* relay = listed(pin);
     return relay == nullptr || (!relay->up() && *relay->down_since + kGrace < now);
   };
-  const auto add = [&] {
+  const auto draw = [&](bool with_ipv6) {
     const auto is_new = [&](const RelayInfo& relay) {
+      if (with_ipv6 && !has_ipv6(relay)) return false;
       return rules.fits(relay) && !is_banned(roster, relay.id) && !contains(relay.id) &&
              std::ranges::none_of(pins,
                                   [&](const Pin& pin) {
@@ -139,7 +168,12 @@ bool PinnedRelays::update(const Roster& roster, Random& random, const Rules& rul
     };
     const RelayInfo* relay = rules.fast ? pick_from(least_fast(roster, rules.fits)) : nullptr;
     if (relay == nullptr) relay = pick_from(0);
-    if (relay == nullptr) relay = roster.pick(random, Purpose::kGuard, is_new);
+    if (relay == nullptr && !with_ipv6) relay = roster.pick(random, Purpose::kGuard, is_new);
+    return relay;
+  };
+  const auto add = [&] {
+    const RelayInfo* relay = next_needs_ipv6(pins, roster, rules, is_lost) ? draw(true) : nullptr;
+    if (relay == nullptr) relay = draw(false);
     if (relay == nullptr) return false;
     const Duration life = random.between(rules.shortest_life, rules.longest_life);
     pins.push_back({relay->id, now + std::chrono::floor<std::chrono::seconds>(life)});
@@ -211,7 +245,7 @@ bool Pins::update(const Roster& roster, Random& random, const Needs& needs) {
     const Roster::Filter& in_reach = needs.given_up.at(index) ? needs.can_dial : needs.may_dial;
     changed |= guards.at(index).update(
         roster, random,
-        {kGuards, 1, days(90), days(120), fits, spare, in_reach, needs.can_dial, needs.fast});
+        {kGuards, 1, days(90), days(120), fits, spare, in_reach, needs.can_dial, needs.fast, true});
   }
   const auto any = [](const RelayInfo& /*relay*/) { return true; };
   // No path could use one relay in two places.

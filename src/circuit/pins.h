@@ -31,6 +31,8 @@ struct PinnedRelays {
     Roster::Filter may_draw = [](const RelayInfo& /*relay*/) { return true; };
     // New pins come from the faster of those that fit, if they are many.
     bool fast = false;
+    // The last place goes to a relay with IPv6 if no other has, and half of the weight does.
+    bool wants_ipv6 = false;
   };
 
   // A relay that is not up may be replaced this often, with this many replacements saved up. The

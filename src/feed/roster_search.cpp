@@ -22,6 +22,10 @@ constexpr std::size_t kMostOutsiders = 32;
 // Once all those have failed, or after this long, every fourth turn is an authority's.
 constexpr Duration kBeforeLastResort = 3min;
 constexpr std::size_t kTurnsForEachLastResort = 4;
+// Between a host's first turns: time for an outsider's answer, and for the entry that confirms it.
+constexpr Duration kHostsFirstGap = 30s;
+// After this, one host in a hundred has no guard left.
+constexpr Duration kLongAbsence = 12h;
 constexpr int kMostUnconfirmedAnswers = 3;
 // An outsider whose time is further behind is not the one to ask again.
 constexpr Duration kMostBehindWallClock = 1min;
@@ -48,12 +52,19 @@ void RosterSearch::begin_after(Duration span) {
   wait(span);
 }
 
+// Whoever blocks the guards of a running host cannot bring this about, even with its clock: the
+// wait has then begun, and outlasts a restart.
+bool RosterSearch::is_back_from_long_absence() const {
+  return is_starting_ && !options_.seclusion_file.empty() && view_.time_off() >= kLongAbsence;
+}
+
 void RosterSearch::begin_after_seclusion() {
-  seclusion_.set_failing(true);
+  is_back_from_long_absence() ? seclusion_.set_failing_briefly() : seclusion_.set_failing(true);
   begin_after(is_secluded() ? seclusion_.left().value() : kFirstGap);
 }
 
 void RosterSearch::end() {
+  is_starting_ = false;
   drop_all();
   seclusion_.set_failing(false);
   skip_until_ = Time::min();
@@ -132,7 +143,10 @@ void RosterSearch::ask_next_in_order() {
 
 // The wall clock sets only the pace. If it is wrong, the same relays are asked sooner or later.
 Duration RosterSearch::draw_gap() {
-  if (is_secluded()) return seclusion_.draw_gap();
+  if (is_secluded()) {
+    const Duration gap = seclusion_.draw_gap();
+    return turn_ + 1 < kTurnsForEachLastResort ? std::min(gap, kHostsFirstGap) : gap;
+  }
   // In whole hours, so that with a fresh roster every turn doubles the gap, even the first.
   const Duration age =
       std::chrono::floor<std::chrono::hours>(std::max(view_.now(), view_.wall()) - view_->time());

@@ -57,6 +57,58 @@ class PathTest : public testing::Test {
   Pins::Needs needs_{.third_hop = true};
 };
 
+class GuardsWithIpv6 : public PathTest {
+ protected:
+  // To the first so many relays. Every six have as many guards of either colour.
+  void give_ipv6_to(std::size_t count) {
+    for (std::size_t i = 0; i < state_.relays.size(); ++i) {
+      state_.relays[i].addresses = {Endpoint::parse("192.0.2.1:1").value()};
+      if (i < count)
+        state_.relays[i].addresses.push_back(Endpoint::parse("[2001:db8::1]:1").value());
+    }
+  }
+  auto first_with_ipv6() {
+    return std::ranges::find(amber(), 2, [](const auto& pin) { return pin.addresses.size(); });
+  }
+  // Of 200 new nodes, how many have their first such guard in that place. 3 stands for none.
+  int count_with_first_at(int place) {
+    int count = 0;
+    for (int node = 0; node < 200; ++node) {
+      pins_ = {};
+      update(kStart);
+      count += first_with_ipv6() - amber().begin() == place ? 1 : 0;
+    }
+    return count;
+  }
+};
+
+TEST_F(GuardsWithIpv6, EachColourHasOneAndTheGuardInUseIsNoMoreLikelyTo) {
+  give_ipv6_to(54);
+  EXPECT_EQ(count_with_first_at(3), 0);
+  EXPECT_NEAR(count_with_first_at(0), 120, 20);
+}
+
+TEST_F(GuardsWithIpv6, NoGuardMakesWayForOneAndTheLastToLeaveIsFollowedByAnother) {
+  give_ipv6_to(60);
+  const std::vector<NodeId> before = amber_ids();
+  for (const NodeId& id : before) relay(id).addresses.resize(1);
+  update(kStart + 24h);
+  EXPECT_EQ(amber_ids(), before);
+  relay(before[0]).down_since = kStart;
+  for (int day = 2; day < 30; ++day) {
+    update(kStart + day * 24h);
+    for (RelayInfo& each : state_.relays) each.down_since.reset();
+    ASSERT_NE(first_with_ipv6(), amber().end());
+    relay(first_with_ipv6()->id).down_since = kStart;
+  }
+}
+
+// A known issue: the promise is expected to fail.
+TEST_F(GuardsWithIpv6, AHostCanHaveNoneIfUnderHalfOfTheWeightHasIt) {
+  give_ipv6_to(30);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_with_first_at(3), 0), "count_with_first_at");
+}
+
 TEST_F(PathTest, AFastHostKeepsItsPinsAndDrawsFasterOnesOnlyAmongMany) {
   const std::vector<NodeId> before = amber_ids();
   needs_ = {.fast = true};

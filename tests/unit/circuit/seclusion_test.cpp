@@ -67,6 +67,12 @@ class SeclusionTest : public testing::Test {
     }
     return found;
   }
+  void stop_host_for(Duration absence) {
+    start(Origin::Kind::kHost);
+    loop_.advance(1s);
+    origin_.reset();
+    loop_.advance(absence);
+  }
   void restart_client_after(Duration absence) {
     start(Origin::Kind::kClient);
     loop_.advance(1s);
@@ -90,14 +96,24 @@ TEST_F(SeclusionTest, AHostKeepsToItsGuardsForTwoHours) {
   EXPECT_GT(others_dialled_in(4h), 0);
 }
 
-// A known issue: the promise is expected to fail. Only another relay can say that they have left.
-TEST_F(SeclusionTest, AHostWhoseGuardsLeftWhileItWasOffCanStayOfflineForHours) {
+TEST_F(SeclusionTest, AHostThatWasOffForDaysAsksThreeRelaysAndAnAuthorityWithinMinutes) {
+  stop_host_for(48h);
   start(Origin::Kind::kHost);
-  loop_.advance(1s);
-  origin_.reset();
-  loop_.advance(48h);
+  auto asked = outsiders_in(23min);
+  ASSERT_GE(asked.size(), 4U);
+  EXPECT_GE(asked[0].first, 10min);
+  EXPECT_EQ(asked[3].second, network_.file.authorities.at(0).addresses.at(0));
+  EXPECT_LE(outsiders_in(1h).size(), 6U);
+}
+
+TEST_F(SeclusionTest, NeitherAShorterAbsenceNorAClockSetForwardInAnOutageShortensTheWait) {
+  stop_host_for(11h);
   start(Origin::Kind::kHost);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(others_dialled_in(1h), 0U), "others_dialled_in");
+  EXPECT_EQ(others_dialled_in(40min), 0);
+  loop_.wall_at_start += 48h;
+  EXPECT_EQ(others_dialled_in(39min), 0);
+  start(Origin::Kind::kHost);
+  EXPECT_EQ(others_dialled_in(40min), 0);
 }
 
 TEST_F(SeclusionTest, AClientAsksAnOutsiderWithinSecondsAndThenEverMoreRarely) {
@@ -219,7 +235,7 @@ TEST_F(SeclusionTest, RestartsKeepTheTimeSpentTryingAndAddNone) {
   EXPECT_GT(others, 0);
 }
 
-TEST_F(SeclusionTest, AMissingRouteAddsAGuardOnlyAfterTheSeclusion) {
+TEST_F(SeclusionTest, WhoeverTakesTheRoutesToItsGuardsAwayMustWaitOutTheSeclusion) {
   start(Origin::Kind::kHost);
   loop_.advance(1s);
   const Pins pins = stored();
