@@ -33,6 +33,10 @@ every holder of that entry to be out of reach when A and B start, and it is noti
 those is honest. The price is the third promise: two empty disks of four, or three of seven, now wait for a recovery entry, where it took three or five.
 A stop costs no visit and operators can end it, while a fork stops every fetch and needs the same entry. The rule for a newcomer with no record uses the same number.
 
+**Looked at again for 0.4.1,** on paper. No witness can give the two their votes back. In the second history the liar can put entry 6's certificate together and show it to nobody, so even the word of every relay leaves the histories alike.
+A recovery entry that they sign unasked has the same flaw: they may have signed another for that epoch before the loss. So the stop is a known issue, with `test_the_roster_goes_on_with_two_authorities_wiped`.
+For the far fork, a relay that refused a snapshot until an authority vouched for it would see every fork. But then no relay that was off for an hour could return while the authorities are down, which is the commoner fault.
+
 **Cost.** An authority's `history/` grows by 1.6 MB a day on a quiet network, up to 350 MB. A relay that leaps by another relay fetches one more snapshot.
 
 **Test.** `FarFork.*`, `Feed.AnAuthorityShowsAFork*`, `test_recovery.py::test_relays_that_leapt_*`. `Rejoining.TwoEmptyDisksBesideALiarDoNotVoteTwice`. Expected to fail: `FarFork.ItCanPassUnseen*`.

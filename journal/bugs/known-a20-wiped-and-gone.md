@@ -13,7 +13,7 @@ C. If C votes, A, B and C certify another h+1, and the roster forks with one lia
 silence costs entries but no visit.
 
 **Considered, and wrong guesses.** Asking the relays for the newest head makes the second history unlikely,
-but proves nothing: the relays that have h+1 may be the ones that are cut off.
+but proves nothing: the relays that have h+1 may be the ones that are cut off. Even the word of all of them would not do, since B and D can hold h+1 alone.
 
 **Cost.** The roster stops until D returns or a recovery entry is signed.
 

@@ -20,6 +20,9 @@ a time for each service, for its points, keys and replay memory too. A new node 
 What it stored does not help further. It already goes on from its stored time, so it is behind only by the time that it was off, and nothing on its disk says how long that was.
 The boot clock would say, but not after a reboot, which is when clocks are lost.
 
+**Weighed for 0.4.1,** on paper: the earlier of the times that its two guards state, used as the wall clock's guess is. One liar could then only leave things as they are. But two could mark the host's descriptors
+with an odd period, and so link its address to all its services for certain. That trades a privacy rule for an outage that takes two faults, and that setting the clock ends.
+
 **Test.** `test_time.py::test_a_host_that_restarts_at_once_with_its_clock_set_back_goes_by_its_stored_time` and
 `test_time.py::test_clients_with_clocks_set_back_find_a_service_while_the_authorities_are_down`. Expected to fail:
 `test_time.py::test_a_host_whose_clock_was_set_back_is_found_while_the_authorities_are_down`.

@@ -10,4 +10,4 @@
 
 **Cost.** It must be able to reach its own new address.
 
-**Test.** `test_council.py::test_a_lone_authority_moves_only_to_where_it_answers`.
+**Test.** `test_lone_authority.py::test_a_lone_authority_moves_only_to_where_it_answers`.

@@ -19,9 +19,13 @@ An answer with its key at the card's address shows nothing, since the original g
 It only adds addresses at which the check-in dials a key that the roster already names, so a false card gains nothing. The roster comes over that link,
 and one such relay is enough for the rest.
 
+**Fixed in 0.4.1.** The limit is for a copy that was made after the relays came. So an authority that has heard none since its move goes on dialling, and keeps that in the file `move`.
+A copy from before they came dials too, if it runs at that address, as one from the first 10 minutes always did. `--card` is left for an authority that can dial no listed relay, or has lost that file.
+
 **Cost.** Those dials. It must be able to reach its own address, as the move's vote already demands.
 A copy on which a move is voted is an authority that runs twice, and cannot be told from one that has moved.
 
-**Test.** In `test_council.py`: `test_relays_hear_that_a_lone_authority_has_left_its_address`, `test_a_lone_authority_dials_no_relay_until_its_move_has_carried`,
+**Test.** In `test_lone_authority.py`: `test_relays_hear_that_a_lone_authority_has_left_its_address`, `test_a_lone_authority_dials_no_relay_until_its_move_has_carried`,
 `test_a_copy_of_a_lone_authority_that_has_just_moved_dials_no_relay` and `test_a_lone_authority_that_was_off_after_its_move_still_tells_the_relays`.
+`test_a_lone_authority_tells_relays_that_were_off_for_long_of_its_move` fails without the last fix.
 The card: `test_relays_that_were_off_for_long_find_a_lone_authority_once_one_has_its_card`.

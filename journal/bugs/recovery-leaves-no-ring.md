@@ -9,9 +9,10 @@ ring.
 
 **Fix.** The rings [now outlast a recovery](known-a6-recovery-drops-descriptors.md).
 
-**What is left.** One that turns time back still needs five directories afterwards.
+**One that turns time back** still drops the rings, and every node works that out for itself, so it cannot change while 0.4.0 runs. From 0.4.1 the next ring takes up to k−1 directories that are down, if too few are up.
+The entry uses only changes that 0.4.0 knows, and authorities draft it once `fixes1` has started. Visits then go on. Acknowledgements wait for five seats, as they did before the recovery.
 
 **Cost.** That fix's.
 
 **Test.** `Outages.ARecoveryEntryLosesNoDescriptor`, which has two seats dead.
-Expected to fail: `LongRules.ARecoveryThatTurnsTimeBackCanLeaveNoRing`.
+These fail without the second fix: `LongRules.ARecoveryThatTurnsTimeBackIsFollowedByARingThoughDirectoriesAreDown` and `test_time_turned_back.py`.

@@ -146,7 +146,7 @@ Authority::Parts::Parts(Loop& loop, const Options& options)
       reception_(loop, links_, view_, census_),
       branches_(loop, links_, view_, random_, reception_),
       mesh_(loop, links_, view_, id(), std::bind_front(&Parts::invited, this)),
-      signposts_(loop, links_, view_, random_, reception_, id()),
+      signposts_(loop, links_, view_, random_, reception_, id(), state_),
       council_(loop, random_, *this, view_, key_, votes_.restore(id())),
       follower_(loop, links_, view_, random_,
                 {.sources = [this] { return sources(); },

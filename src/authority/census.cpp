@@ -306,10 +306,7 @@ void Census::wish_removals(const RelayInfo& relay, std::vector<wire::Wish>& wish
 
 void Census::wish_rings(std::vector<wire::Wish>& wishes) const {
   const Roster& roster = *view_.current();
-  const bool enough = has_opened(roster.state())
-                          ? roster.count(Purpose::kDirectory) >= roster.parameters().fewest_seats()
-                          : roster.count(Purpose::kAny) >= roster.parameters().first_ring_relays;
-  if (!may_draw(roster.state()) || !enough) return;
+  if (!may_draw(roster.state()) || !has_enough_for_ring(roster)) return;
   // After an outage, let the roster catch up with the relays before it names their incarnations.
   const auto current = [this](const RelayInfo& listed) {
     const Watched* relay = find(listed.id);

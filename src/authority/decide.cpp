@@ -100,6 +100,27 @@ MotionId id_of(const wire::Motion& motion) {
   return id;
 }
 
+// The directories that are down and must make up a ring's number, the latest to go first. None if
+// that is needless, or would leave a lookup too few seats.
+std::vector<RelayInfo> absent_founders(const RosterEdit& edit) {
+  if (!edit.rings.empty() || !has_started(edit.state, Capability::kFixes1, edit.state.time))
+    return {};
+  std::vector<RelayInfo> down = edit.state.relays;
+  std::erase_if(down, [&](const RelayInfo& relay) {
+    return relay.up() || !relay.directory || relay.weight == 0 || ruled_out(edit.state, relay.id);
+  });
+  std::ranges::stable_sort(down, std::greater(), &RelayInfo::down_since);
+  RosterEdit trial = edit;
+  std::vector<RelayInfo> absent;
+  while (!trial.can_fill_ring()) {
+    if (absent.size() == down.size() || absent.size() == edit.state.parameters.fewest_seats() / 2)
+      return {};
+    const RelayInfo& relay = absent.emplace_back(down[absent.size()]);
+    trial.apply(wire::MarkUp{relay.id, relay.incarnation});
+  }
+  return absent;
+}
+
 // Builds one entry. Each step sees the changes before it.
 class Drafter {
  public:
@@ -278,12 +299,16 @@ class Drafter {
     if (!opened_) {
       for (RelayInfo& relay : founders(state())) make(std::move(relay));
     }
+    // A draw takes only relays that are up, so these are listed as up for that one change.
+    const std::vector<RelayInfo> absent = absent_founders(edit_);
+    for (const RelayInfo& relay : absent) make(wire::MarkUp{relay.id, relay.incarnation});
     if (!edit_.can_fill_ring()) return;
     wire::BeginDraw draw{periods_};
     for (const auto& [index, report, signature] : reports_) {
       draw.commitments.push_back({roster_.authorities()[index].id, report.commitment});
     }
     make(std::move(draw));
+    for (const RelayInfo& relay : absent) make(relay);
   }
 
   // One share at least is an honest authority's, which was secret when the members were fixed.
@@ -340,14 +365,19 @@ WallTime earliest_switch(const RosterState& state) {
 
 std::optional<wire::SetParameter> default_motion(const RosterState& state, WallTime now) {
   if (voted_value(state, kStartOfFixes)) return std::nullopt;
-  const MotionId never = id_of(wire::SetParameter{kStartOfFixes, std::nullopt});
-  if (std::ranges::count(state.carried, never, &Carried::motion) > 0) return std::nullopt;
   if (!has_opened(state)) return wire::SetParameter{kStartOfFixes, kAtFounding};
   // A period's start, so that authorities whose clocks differ name the same time.
   const Calendar calendar(state.parameters);
   const Period period =
       calendar.period_at(now + state.parameters.settling + kPeriodsToUpgrade * calendar.length());
   return wire::SetParameter{kStartOfFixes, value_from(calendar.start(period))};
+}
+
+bool has_enough_for_ring(const Roster& roster) {
+  if (!has_opened(roster.state()))
+    return roster.count(Purpose::kAny) >= roster.parameters().first_ring_relays;
+  return roster.count(Purpose::kDirectory) >= roster.parameters().fewest_seats() ||
+         (roster.rings().empty() && !absent_founders(RosterEdit(roster)).empty());
 }
 
 bool may_draw(const RosterState& state) {

@@ -1,8 +1,11 @@
 #include "authority/signposts.h"
 
+#include "base/error.h"
+#include "base/log.h"
 #include "feed/follower.h"
 #include "wire/agreement.h"
 #include "wire/codec.h"
+#include "wire/stored.h"
 
 namespace lh {
 namespace {
@@ -14,17 +17,29 @@ constexpr std::size_t kRelaysCalled = 3;
 // In entries, so that time spent stopped does not count. They take about 10 minutes.
 constexpr Height kMoveIsNews = 75;
 
+struct StoredMove {
+  static constexpr std::string_view kFormat = "untold move 1";
+  Height height = 0;
+  LH_FIELDS(height)
+};
+
 }  // namespace
 
 Signposts::Signposts(Scheduler& scheduler, Links& links, RosterView& view, Random& random,
-                     const CheckInDesk& desk, const NodeId& self)
+                     const CheckInDesk& desk, const NodeId& self, const Path& state)
     : scheduler_(scheduler),
       links_(links),
       view_(view),
       random_(random),
       desk_(desk),
       self_(self),
+      file_(scheduler, state / "move"),
       timer_(scheduler) {
+  try {
+    untold_move_ = wire::restore<StoredMove>(file_.path()).value_or(StoredMove{}).height;
+  } catch (const Error& error) {
+    log::warning("ignoring whether relays have heard of the last move: {}", error.what());
+  }
   timer_.start(kCallEvery, [this] { tick(); });
 }
 
@@ -36,7 +51,7 @@ void Signposts::tick() {
   calls_.clear();
   const AuthorityCard* own = find_by_id(view_->authorities(), self_);
   if (own == nullptr) return;
-  if (has_just_moved()) {
+  if (must_tell_of_move()) {
     nonce_ = random_.draw<wire::Nonce>();
     call(*own, wire::encode(*nonce_));
   }
@@ -52,11 +67,17 @@ void Signposts::call(const AuthorityCard& card, ByteSpan message) {
   calls_.back()->send(message);
 }
 
-// Later on, this may be an old copy at an address that the authority has since left.
-bool Signposts::has_just_moved() const {
+// Once relays have come and the move is no longer news, this may be an old copy at an address that
+// the authority has since left.
+bool Signposts::must_tell_of_move() {
   const auto& handovers = view_.chain().signed_head().handovers;
-  return view_->authorities().size() == 1 && !handovers.empty() &&
-         view_->height() <= handovers.back().header.height + kMoveIsNews;
+  if (view_->authorities().size() > 1 || handovers.empty()) return false;
+  const Height move = handovers.back().header.height;
+  const bool is_news = view_->height() <= move + kMoveIsNews || untold_move_ == move;
+  const Height untold = is_news && desk_.heard(*view_.current()) == 0 ? move : 0;
+  if (std::exchange(untold_move_, untold) != untold)
+    file_.save(wire::stored_form(StoredMove{untold}));
+  return is_news;
 }
 
 // A relay asks for the roster over any link that it has to an authority, and other relays then get

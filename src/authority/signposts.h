@@ -3,6 +3,7 @@
 #include <map>
 
 #include "authority/reception.h"
+#include "base/disk.h"
 #include "link/conversation.h"
 #include "link/links.h"
 #include "roster/view.h"
@@ -15,12 +16,12 @@ namespace lh {
 // those founders. A card is only a hint of whom to ask: the roster proves itself.
 //
 // Nor can relays find an authority that has moved, if no other tells them. So a lone one dials some
-// just after its move. A copy that did so would fork the roster, so it first sends a nonce to its
-// own card's address, and dials only if that arrives in this process.
+// after its move, until one has come. A copy that did so would fork the roster, so it first sends a
+// nonce to its own card's address, and dials only if that arrives in this process.
 class Signposts {
  public:
   Signposts(Scheduler& scheduler, Links& links, RosterView& view, Random& random,
-            const CheckInDesk& desk, const NodeId& self);
+            const CheckInDesk& desk, const NodeId& self, const Path& state);
 
   void accept(std::unique_ptr<Channel> channel);
   // Those whose cards came lately, while this authority had no fresh roster.
@@ -37,7 +38,7 @@ class Signposts {
 
   void tick();
   void call(const AuthorityCard& card, ByteSpan message);
-  bool has_just_moved() const;
+  bool must_tell_of_move();
   void call_relays();
   void take(const NodeId& id, ByteSpan message);
 
@@ -47,6 +48,9 @@ class Signposts {
   Random& random_;
   const CheckInDesk& desk_;
   const NodeId self_;
+  // The height of a move since which no relay has come, or 0.
+  Height untold_move_ = 0;
+  SavedFile file_;
   std::optional<wire::Nonce> nonce_;
   std::vector<std::unique_ptr<Conversation>> calls_;
   std::map<NodeId, Caller> callers_;

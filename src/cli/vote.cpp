@@ -47,7 +47,7 @@ WallTime time_in(const Setting& word) {
 }
 
 std::optional<std::uint64_t> value_in(const Setting& word, ParameterKey key) {
-  if (word.word() == format_value(key, std::nullopt)) return std::nullopt;
+  if (word.word() == format_value(key, std::nullopt)) return unset_value(key);
   if (is_scheduled(key)) return word.word() == "soon" ? kSoon : value_from(time_in(word));
   if (key == ParameterKey::kProbation) return word.duration().count();
   // A bare number is in kB/s, as in the network file.

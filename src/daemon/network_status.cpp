@@ -73,7 +73,7 @@ Json parameters_json(const RosterState& state) {
   for (const VotedParameter& voted : state.voted) keys.push_back(voted.key);
   Json values = Json::object();
   for (const ParameterKey key : keys) {
-    if (const auto value = value_in_force(state, key))
+    if (const auto value = value_in_force(state, key); value && value != unset_value(key))
       values[name_of(key)] = format_value(key, value);
   }
   return values;

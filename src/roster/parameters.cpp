@@ -13,8 +13,6 @@ namespace {
 using enum ParameterKey;
 
 constexpr std::chrono::seconds kLongestProbation = std::chrono::days(365);
-// The codec's limit.
-constexpr std::chrono::milliseconds kLatestTime = std::chrono::years(140);
 
 ParameterKey kind_of(ParameterKey key) {
   return static_cast<ParameterKey>(static_cast<unsigned>(key) & ~(kMostCapabilities - 1U));
@@ -33,7 +31,7 @@ std::optional<Capability> required_by(ParameterKey key) {
 }
 
 WallTime time_from(std::uint64_t value) {
-  return WallTime(std::chrono::milliseconds(std::min<std::uint64_t>(value, kLatestTime.count())));
+  return WallTime(std::chrono::milliseconds(std::min(value, kNever)));
 }
 
 std::uint64_t value_from(WallTime time) { return time.time_since_epoch() / 1ms; }
@@ -57,11 +55,16 @@ std::string name_of(ParameterKey key) {
   return (kind_of(key) == kStart ? "start." : "require.") + name_of(capability_in(key));
 }
 
+std::optional<std::uint64_t> unset_value(ParameterKey key) {
+  return key == kStartOfFixes ? std::optional(kNever) : std::nullopt;
+}
+
 std::string format_value(ParameterKey key, std::optional<std::uint64_t> value) {
   if (!value) return is_scheduled(key) ? "never" : "default";
   if (key == kMostWeight) return fmt::format("{}kB/s", *value);
   if (key == kProbation) return format_duration(std::chrono::seconds(*value));
   if (!is_scheduled(key)) return std::to_string(*value);
+  if (*value == kNever) return "never";
   if (*value == kAtFounding) return "founding";
   return *value == kSoon ? "soon" : format_time(time_from(*value));
 }
@@ -73,7 +76,7 @@ Bounds bounds_of(ParameterKey key, const Parameters& founded) {
   if (key == kProbation) {
     return {static_cast<std::uint64_t>(founded.probation.count()), kLongestProbation.count()};
   }
-  return {0, is_scheduled(key) ? value_from(WallTime(kLatestTime)) : UINT64_MAX};
+  return {0, is_scheduled(key) ? kNever : UINT64_MAX};
 }
 
 std::optional<std::uint64_t> voted_value(const RosterState& state, ParameterKey key) {

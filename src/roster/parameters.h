@@ -9,6 +9,8 @@ namespace lh {
 inline constexpr std::uint64_t kSoon = 0;
 // A time that is past by every clock. Only a network that has not yet opened can be given it.
 inline constexpr std::uint64_t kAtFounding = 1;
+// The last time that the codec takes.
+inline constexpr std::uint64_t kNever = std::chrono::years(140) / 1ms;
 
 // `kind` is kStart or kRequire.
 constexpr ParameterKey key_for(ParameterKey kind, Capability capability) {
@@ -26,6 +28,9 @@ std::string format_time(WallTime time);
 // Those that this build knows.
 std::vector<ParameterKey> known_keys();
 std::string name_of(ParameterKey key);
+// What `never` or `default` sets it to. Mostly that is no value, but authorities would fill in a
+// missing kStartOfFixes.
+std::optional<std::uint64_t> unset_value(ParameterKey key);
 // As 'authority vote set' takes it.
 std::string format_value(ParameterKey key, std::optional<std::uint64_t> value);
 

@@ -94,9 +94,24 @@ TEST_F(VotedParameters, AnOpenNetworkGetsThemInAWeekUnlessThatIsVotedDown) {
   grant(wire::Motion(default_motion(roster().state(), now_).value()));
   EXPECT_FALSE(has_started(roster().state(), Capability::kFixes1, now_ + 163h));
   EXPECT_TRUE(has_started(roster().state(), Capability::kFixes1, now_ + 169h));
-  set(kStartOfFixes, std::nullopt);
-  EXPECT_FALSE(voted_value(roster().state(), kStartOfFixes));
+  set(kStartOfFixes, unset_value(kStartOfFixes));
+  EXPECT_FALSE(has_started(roster().state(), Capability::kFixes1, now_ + std::chrono::years(50)));
   EXPECT_FALSE(default_motion(roster().state(), now_));
+}
+
+TEST_F(VotedParameters, NeverOutlastsTheRostersMemoryOfMotions) {
+  set(kStartOfFixes, value_from(now_ + 1h));
+  set(kStartOfFixes, unset_value(kStartOfFixes));
+  std::vector<wire::Change> later(kMostCarried);
+  std::ranges::generate(later, [this] { return random_.draw<MotionId>(); });
+  network_.extend(now_, later);
+  EXPECT_FALSE(default_motion(roster().state(), now_));
+}
+
+TEST_F(VotedParameters, NeverCanBeVotedBeforeAnyTimeIsSet) {
+  set(kStartOfFixes, unset_value(kStartOfFixes));
+  EXPECT_FALSE(default_motion(roster().state(), now_));
+  EXPECT_EQ(format_value(kStartOfFixes, voted_value(roster().state(), kStartOfFixes)), "never");
 }
 
 TEST_F(VotedParameters, ARelayThatIsTooOldStaysAGuardAndIsDrawnForNothing) {

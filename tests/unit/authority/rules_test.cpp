@@ -432,8 +432,7 @@ TEST_F(LongRules, ADerivedRingHasSpareHoldersThoughEveryFounderHasLeft) {
   EXPECT_GE(roster().spares(derived, 0).size(), last->width());
 }
 
-// A known issue: the promise is expected to fail.
-TEST_F(LongRules, ARecoveryThatTurnsTimeBackCanLeaveNoRing) {
+TEST_F(LongRules, ARecoveryThatTurnsTimeBackIsFollowedByARingThoughDirectoriesAreDown) {
   found();
   while (silent_.size() < 2) silent_.insert(roster().pick(random_, Purpose::kDirectory)->id);
   run(30s);
@@ -441,10 +440,10 @@ TEST_F(LongRules, ARecoveryThatTurnsTimeBackCanLeaveNoRing) {
   ASSERT_EQ(view_.adopt(network_.extend(clock_.wall() + 10min)), Adoption::kAdopted);
   ASSERT_EQ(view_.adopt(network_.recover(1, clock_.wall())), Adoption::kAdopted);
   run(2min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(roster().rings().empty()), "rings");
-  silent_.clear();
-  run(30s);
-  EXPECT_FALSE(roster().rings().empty());
+  ASSERT_TRUE(ring());
+  EXPECT_EQ(live_seats(*ring(), Arc{}), 4);
+  for (const NodeId& id : silent_)
+    EXPECT_LT(roster().find(id)->down_since.value(), ring()->record().announced - 10s);
 }
 
 // A known issue: the promise is expected to fail.
