@@ -6,7 +6,8 @@
 
 **Cause.** A handshake writes straight to its socket. Only frames were counted, and spent the allowance.
 
-**Fix.** They are counted now. They still keep to no limit.
+**Fix.** They are counted now. A visible relay, which is nobody's guard, also charges its answers to strangers to its limit, gives them at most half of it, and hangs up on the rest.
+A greeting shows a listed node before it is answered, so strangers cannot use up the turns of relays and authorities. Those answers keep to no limit, since whoever has seen a greeting can repeat it. Nor do a guard's.
 
 **Considered, and wrong guesses.** Answers waited for a turn, within half of the limit, and that passed the
 script. A second tester then sent 1,200 junk greetings a second to a guard with 1 MB/s. They used up the
@@ -20,7 +21,9 @@ A count acts by refusing or delaying answers, and over seconds that is the total
 the guard's users no cells at all. What is missing is a way to tell a user's greeting from a stranger's, such as a price in work, and the greeting has no place for one yet.
 Work would only raise the price. By arithmetic, 10 kB/s is nine answers a second, and a user has a dial's 4 s to pay, so 36 cores pass that limit at any price. It was not built.
 
-**Cost.** None.
+**No cure for a guard.** A limit allows some number of answers a second, and a stranger can send more greetings than that, each made as a user makes it. The guard then either passes the limit or turns users away.
 
-**Test.** `LinksTest.AnswersToGreetingsAreCountedAndACrowdOfThemShutsNobodyOut`.
+**Cost.** Whoever sends a visible relay greetings at over half its bandwidth can make it hang up on first starts and on searches for the roster, which then ask another.
+
+**Test.** `CrowdTest.SuchANodeAnswersStrangersWithinItsBandwidthAndListedNodesAlways` and `LinksTest.AnswersToGreetingsAreCountedAndACrowdOfThemShutsNobodyOut`.
 `test_slow_relays.py::test_answers_to_greetings_keep_to_the_bandwidth` is expected to fail.

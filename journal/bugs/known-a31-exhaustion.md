@@ -11,8 +11,22 @@ Each network address may hold 1,024 links, so many addresses use up a relay's op
 address for about every 100 files, where one for 1,100 was enough, or a single /48. In that state the 17th user behind one shared address is refused.
 A limit that shrinks with the free room was worked out and dropped: addresses that come one after another still fill it, with only twice as many.
 
-**Open.** Evicting descriptors to make room would drop acknowledged ones, which breaks a main promise to spare an outage. A higher toll
-prices out the honest host first. Closing clients' links to make room would let an attacker push them off their guard. A full seat refuses openly, and nothing is lost.
+[A later fix](strangers-take-a-relays-files.md) leaves only a guard's new users exposed.
 
-**Test.** `test_relay_limits.py::test_a_few_sites_cannot_use_up_a_relays_open_files`. Expected to fail: `::test_very_many_addresses_cannot_use_up_a_relays_open_files` and
+**Tried for the arc: a toll that goes on rising.** In the last eighth the effort rose by one for each 64th, up to the puzzle's most, 20. A small program summed the cheapest junk that fills 256 MiB under each rule,
+with the real solver's 0.121 ms a try. It was not run on seats.
+
+| Toll | To fill an arc | The honest host's work for a small descriptor | To keep out a host of 0.4.0, which pays up to 16 |
+|---|---|---|---|
+| Today's | 18.2 core-hours | Up to 1 s | 18.2 core-hours |
+| Rising | 117 core-hours | Up to 127 s | 8.9 if its descriptor is large |
+
+One machine with 64 cores still does that between a ring's announcement and its start, and hosts that are not upgraded would be worse off. So it was not kept.
+
+**No cure for the arc.** Keys are free and blinded, so junk can be the output of ordinary hosts. A seat keeps to `--storage` and keeps what it acknowledged, so it acknowledges a bounded number.
+Whatever rule admits an honest host admits that many of the attacker's before it. A rule can only set the price, at no more than that number times what an honest host can pay.
+Spilling to other seats multiplies the price by the number of places where visitors look, all of which the address shows. Places kept for last period's services would link periods, and junk would earn them too.
+A full seat refuses openly, and nothing is lost.
+
+**Test.** `test_relay_limits.py::test_a_few_sites_cannot_use_up_a_relays_open_files`. Expected to fail:
 `Directory.JunkThatPaysItsTollCanKeepAServiceOut`.

@@ -154,6 +154,8 @@ Authority::Parts::Parts(Loop& loop, const Options& options)
                  .fallbacks = options.network.fallbacks}),
       subscription_(view_.subscribe([this] { roster_changed(); })) {
   view_.keep_archive(state_ / "history");
+  links_.sort_callers({.is_listed = [this](const NodeId& node) { return view_->lists(node); },
+                       .may_be_pinned = [] { return false; }});
   census_.on_change = [this] { council_.reconsider(); };
   reception_.on_ahead = [this] { follower_.refresh(); };
   mesh_.on_message = [this](const NodeId& from, ByteSpan message) {

@@ -102,6 +102,7 @@ void Link::accept(std::unique_ptr<Socket> socket) {
     start(std::move(*result));
   };
   handshake_ = std::make_unique<LinkHandshake>(*links_.identity_, std::move(socket), done);
+  handshake_->may_answer = std::bind_front(&Links::may_answer, &links_, std::cref(*this));
   handshake_->on_sent = std::bind_front(&Links::count_handshake, &links_);
 }
 

@@ -104,6 +104,8 @@ void LinkHandshake::answer(noise::Pattern pattern) {
   auto finished = responder->write(
       wire::encode_padded(wire::LinkAnswer{wire::link_versions()}, wire::kLinkAnswerSize));
   if (!finished) return refuse();
+  if (may_answer && !may_answer(offer->dialler, finished->reply.size()))
+    return finish(std::nullopt);
   if (!send(finished->reply) || !agrees_with(offer->versions)) return finish(std::nullopt);
   finish(Result{std::move(socket_), std::move(finished->transport.ciphers),
                 finished->transport.transcript, offer->dialler});

@@ -44,6 +44,8 @@ class LinkHandshake {
   // After a failure: it was greeted, and ended without a byte.
   bool hung_up() const { return !done_ && greeted_ && received_.empty(); }
 
+  // Asked before an answer of that size is sent. If it says no, the handshake fails.
+  std::function<bool(const std::optional<NodeId>& claimed, std::size_t size)> may_answer;
   // That many bytes have left.
   Callback<std::size_t> on_sent;
 

@@ -14,9 +14,14 @@ constexpr Duration kUnusedLife = 3min;
 constexpr Duration kWatchGap = 10s;
 constexpr Duration kLongestUnacknowledged = 35s;
 constexpr std::size_t kMostFromOneAddress = 1024;
-// Once three quarters of the links are taken. Nobody is closed to make room, or a stranger could
-// push a guard's users off it.
+// Once three quarters of the links are taken.
 constexpr std::size_t kMostFromOneSite = 16;
+// In fortieths of the links: how many may be firm when a stranger's becomes so, and a listed
+// node's, and how many may be open before loose ones are closed. The last tenth is needed to dial.
+constexpr std::size_t kParts = 40;
+constexpr std::size_t kPartsForStrangers = 34;
+constexpr std::size_t kPartsForListed = 35;
+constexpr std::size_t kPartsForCallers = 36;
 
 // Some descriptors are left for the store, the control socket and files.
 std::size_t most_links(std::size_t files) { return files - std::min<std::size_t>(32, files / 2); }
@@ -193,13 +198,14 @@ Duration Links::lag() {
 Link* Links::add_link(const std::optional<NodeId>& peer) {
   if (dormant_) return nullptr;
   if (peer) ++traffic_.connections;
-  // Strangers cannot take the last tenth, which this node needs to dial.
-  const std::size_t most = peer ? most_links_ : most_links_ - most_links_ / 10;
+  const std::size_t most = peer ? most_links_ : most_links_ * kPartsForStrangers / kParts;
   if (links_.size() >= most) close_unused(1s, most / 50 + 1);
-  if (links_.size() >= most) return nullptr;
+  if (links_.size() >= most_links_) return nullptr;
   const auto link = std::make_shared<Link>(*this, peer);
   link->number_ = links_made_++;
   links_.emplace(link->number_, link);
+  // Later, since the dial may come from one of their callbacks.
+  if (peer && has_too_many_loose()) loop_.defer(lifetime_.guard([this] { shed_loose(); }));
   return link.get();
 }
 
@@ -248,11 +254,38 @@ void Links::admit(std::unique_ptr<Socket> socket) {
     ++by_site_[origin->second];
   }
   link->accept(std::move(socket));
+  loose_.insert(link->number_);
+  shed_loose();
+}
+
+// Some always fit, since only a greeting tells who is calling.
+bool Links::has_too_many_loose() const {
+  return links_.size() > most_links_ * kPartsForCallers / kParts &&
+         loose_.size() > most_links_ / kParts + 1;
+}
+
+void Links::shed_loose() {
+  while (has_too_many_loose()) links_.at(*loose_.begin())->close();
+}
+
+// A pin keeps every stranger whom it has answered, and sets no limit on the answers: others could
+// use that up, and so shut its users out.
+bool Links::may_answer(const Link& link, const std::optional<NodeId>& claimed, std::size_t size) {
+  const bool listed = claimed && callers_.is_listed(*claimed);
+  if (!callers_.may_be_pinned()) return listed || pay_for_strangers_answer(size);
+  if (firm_links() >= most_links_ * kPartsForStrangers / kParts) return listed;
+  loose_.erase(link.number_);
+  return true;
 }
 
 void Links::remember(Link& link) {
   silent_.erase(*link.peer());
   named_.emplace(*link.peer(), &link);
+  // Two, since both may have dialled at once.
+  if (callers_.is_listed(*link.peer()) && named_.count(*link.peer()) <= 2 &&
+      firm_links() < most_links_ * kPartsForListed / kParts) {
+    loose_.erase(link.number_);
+  }
   // Our own dial may be stuck in the outage that this link shows to be over.
   Link* old = established_link(*link.peer());
   if (old == nullptr) by_peer_[*link.peer()] = &link;
@@ -268,6 +301,7 @@ void Links::forget(Link& link, Link::Cause cause) {
     if (--by_site_[site] == 0) by_site_.erase(site);
   }
   links_.erase(link.number_);
+  loose_.erase(link.number_);
   if (!link.peer()) return;
   if (cause == Link::Cause::kSilent && link.established() && !link.unused())
     on_broken(*link.peer());

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "base/allowance.h"
 #include "base/hash_map.h"
@@ -45,6 +46,14 @@ class Links {
     std::uint32_t channel_ids = 0xffff'fff0;
   };
 
+  // How to choose among callers when there is no room for all.
+  struct Callers {
+    // Whether the roster has that node.
+    std::function<bool(const NodeId&)> is_listed = [](const NodeId& /*id*/) { return false; };
+    // If so, any stranger may be a user who must not be pushed off.
+    std::function<bool()> may_be_pinned = [] { return true; };
+  };
+
   // Channels.
   static constexpr std::size_t kMostPerLink = 1 << 16;
 
@@ -56,7 +65,11 @@ class Links {
   // While it is true there is no link, and no dial. It also stops listening, until `listen`.
   void set_dormant(bool dormant);
   // In place of Options::bandwidth.
-  void set_bandwidth(std::uint64_t bandwidth) { allowance_ = allowance_for(bandwidth); }
+  void set_bandwidth(std::uint64_t bandwidth) {
+    allowance_ = allowance_for(bandwidth);
+    strangers_answers_ = allowance_for(bandwidth / 2);
+  }
+  void sort_callers(Callers callers) { callers_ = std::move(callers); }
   // Puts the links to relays under one window: see Flight.
   void share_window(std::function<bool(const NodeId&)> is_relay) {
     is_relay_ = std::move(is_relay);
@@ -159,6 +172,10 @@ class Links {
   bool takes_circuits(const Link& link) const;
   std::shared_ptr<Link> draw_for_lag();
   void admit(std::unique_ptr<Socket> socket);
+  std::size_t firm_links() const { return links_.size() - loose_.size(); }
+  bool has_too_many_loose() const;
+  void shed_loose();
+  bool may_answer(const Link& link, const std::optional<NodeId>& claimed, std::size_t size);
   void remember(Link& link);
   void forget(Link& link, Link::Cause cause);
   void close_unused(Duration quiet, std::size_t most);
@@ -171,7 +188,7 @@ class Links {
   bool may_send(Link& link);
   void join_line(Link& link);
   void flush();
-  // They keep to no limit: one that strangers could use up would shut a guard's users out.
+  bool pay_for_strangers_answer(std::size_t size);
   void count_handshake(std::size_t bytes) { traffic_.sent += bytes; }
   std::size_t write_round(std::size_t most, std::size_t each, Link::Order order);
   std::size_t write_bulk(std::size_t most);
@@ -210,6 +227,9 @@ class Links {
   // By the order of their making.
   HashMap<std::uint64_t, std::shared_ptr<Link>> links_;
   std::uint64_t links_made_ = 0;
+  // The accepted ones that may be closed to make room. All others are firm.
+  std::set<std::uint64_t> loose_;
+  Callers callers_;
   HashMap<NodeId, Link*> by_peer_;
   // Every established link whose peer is known, which `by_peer_` has only one of.
   std::unordered_multimap<NodeId, Link*, KeyedHash> named_;
@@ -238,6 +258,8 @@ class Links {
   // The cells that may be sent, under a bandwidth limit.
   static std::optional<Allowance<>> allowance_for(std::uint64_t bandwidth);
   std::optional<Allowance<>> allowance_ = allowance_for(options_.bandwidth);
+  // The part of those that may go to answer strangers' greetings, at a node that is nobody's pin.
+  std::optional<Allowance<>> strangers_answers_ = allowance_for(options_.bandwidth / 2);
   // Counts across ticks, which have fewer than eight cells under a low limit.
   std::size_t turn_of_eight_ = 0;
   std::uint64_t bulk_turns_ = 0;

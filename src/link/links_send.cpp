@@ -15,6 +15,7 @@ constexpr std::size_t kBufferSize = (kBatchCells / FrameStream::kCellsPerFrame +
 constexpr Duration kBurst = 50ms;
 constexpr Duration kTick = 4ms;
 constexpr std::size_t kLimitedCellsPerTurn = 8;
+constexpr Duration kAnswersAhead = 500ms;
 
 }  // namespace
 
@@ -82,6 +83,17 @@ std::optional<Allowance<>> Links::allowance_for(std::uint64_t bandwidth) {
   if (bandwidth == 0) return std::nullopt;
   const Duration each = Duration(1s) * FrameStream::frame_size(1) / bandwidth + 1ns;
   return Allowance(each, std::max<std::int64_t>(kBurst / each, 4));
+}
+
+bool Links::pay_for_strangers_answer(std::size_t size) {
+  if (!allowance_ || !strangers_answers_) return true;
+  const Time now = loop_.now();
+  // A short crowd is answered on credit, which holds cells up for half as long.
+  if (strangers_answers_->wait(now) > kAnswersAhead) return false;
+  const std::size_t cells = (size - 1) / FrameStream::frame_size(1) + 1;
+  strangers_answers_->spend(now, cells);
+  allowance_->spend(now, cells);
+  return true;
 }
 
 void Links::flush() {

@@ -78,6 +78,8 @@ Relay::Relay(Loop& loop, const Options& options)
     const RelayInfo* relay = roster_->find(id);
     return relay != nullptr && !relay->up();
   });
+  links_.sort_callers({.is_listed = [this](const NodeId& id) { return roster_->lists(id); },
+                       .may_be_pinned = [this] { return own_class() != RelayClass::kVisible; }});
   links_.on_broken = [this](const NodeId& id) { reconnect(id, kReconnections); };
   roster_.on_stepped_back = [this] { reincarnate(); };
   keys_.on_replaced = [this] { check_in_.set_handshake_key(keys_.current()); };

@@ -49,6 +49,10 @@ Roster::Roster(RosterState state, std::vector<RingPtr> rings)
 
 const RelayInfo* Roster::find(const NodeId& id) const { return find_by_id(state_.relays, id); }
 
+bool Roster::lists(const NodeId& id) const {
+  return find(id) != nullptr || find_by_id(state_.authorities, id) != nullptr;
+}
+
 bool Roster::up(const NodeId& id) const {
   const RelayInfo* relay = find(id);
   return relay != nullptr && relay->up();

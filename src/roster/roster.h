@@ -35,6 +35,8 @@ class Roster {
 
   // Null if it is not listed.
   const RelayInfo* find(const NodeId& id) const;
+  // As a relay or as an authority.
+  bool lists(const NodeId& id) const;
   // Listed, and not marked down.
   bool up(const NodeId& id) const;
   std::size_t count(Purpose purpose) const;

@@ -9,7 +9,6 @@ from contextlib import ExitStack, suppress
 
 import pytest
 from harness import echo, eventually, read_all, read_exactly
-from harness.known import known_issue, promised
 from harness.machines import Machine
 
 
@@ -43,7 +42,7 @@ def test_relays_that_run_out_of_descriptors_carry_on_and_recover(lab):
 
 
 def newcomer_gets_past(lab, network_file, crowd, newcomer):
-    """Whether a relay answers `newcomer`, once it turns away the next address in `crowd`."""
+    """Whether a relay answers `newcomer`, once it has turned away one of `crowd` or taken 800."""
     machine = Machine(lab)
     lab.enter_context(machine.entered())
     machine.shell(
@@ -68,9 +67,9 @@ def newcomer_gets_past(lab, network_file, crowd, newcomer):
 
     for source in itertools.islice(crowd, 800):
         if not is_answered(source):
-            return is_answered(newcomer)
+            break
         lab.enter_context(call(source))
-    pytest.skip("the relay timed the crowd out as quickly as it came")
+    return is_answered(newcomer)
 
 
 @pytest.mark.parametrize(
@@ -81,12 +80,9 @@ def test_a_few_sites_cannot_use_up_a_relays_open_files(lab, network, crowd, newc
     assert newcomer_gets_past(lab, network.file, sources, newcomer)
 
 
-@known_issue
 def test_very_many_addresses_cannot_use_up_a_relays_open_files(lab, network):
     sources = (f"11.{n // 256}.{n % 256}.1" for n in itertools.count())
-    got_past = newcomer_gets_past(lab, network.file, sources, "11.200.0.1")
-    with promised():
-        assert got_past
+    assert newcomer_gets_past(lab, network.file, sources, "11.200.0.1")
 
 
 def test_bandwidth_holds(lab):
