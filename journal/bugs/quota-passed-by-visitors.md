@@ -18,7 +18,7 @@ Nor would it hold in a large network, where each of thousands of middles has roo
 So a relay must count both directions against the month, and leave the roster when they are spent.
 
 **Fix.** A visible relay now does. It keeps a count for each day, and stops when today and the 31 days before reach 99% of the quota. A sliding window needs no setting for the day on which
-the provider's month begins. It returns with a day's share free, so it comes and goes once a day at most.
+the provider's month begins. It comes and goes once a day at most.
 
 **Built and taken out: every relay stops.** That gave anybody a switch for a chosen guard. The figures are arithmetic, for the least guard, of 1 MB/s.
 
@@ -35,11 +35,14 @@ The bug was a seat's, and no pinnable relay is a seat. It only forwards, and giv
 
 **The rate** is 41% of the quota in 32 days: 98.4% with as much received and a fifth for headers. Two fifths in 31 days stopped an honest relay, since the window has today too. 0.3.0 allowed a tenth for them, and sent 14% more. The fifth is the worst case, one cell in each packet, and is not measured.
 
+The rate used to be raised to the least `--bandwidth`, 10 kB/s, which passed a quota under 67 GB. It no longer is: `test_the_least_quota_gives_a_rate_that_keeps_within_it`, which fails on 0.4.0.
+
 **Clocks.** The first count took each day from the wall clock. A jump ahead wiped the month, and what was counted under the false date then stayed until that date came. The clock is now read at the start alone,
 and never taken for earlier than the file's last day. A start under a clock that is ahead is [corrected by network time](fast-clock-wipes-quota.md).
 
 **Still open.** Junk and greetings can take a guard past its quota. It warns, and stays healthy, lest a supervisor stop it. A provider that cuts the line is beyond us.
-A stranger can take a visible relay off the network, which moves seats and points but no pin. Under 67 GB the least rate, 10 kB/s, is more than that. Packets to a closed port are not counted.
+No cure exists: a guard is charged for a greeting before it can know whose it is, so only a closed port bounds the count, and that moves its users.
+A stranger can take a visible relay off the network [for the rest of a day](burst-spends-a-months-quota.md), which moves seats and points but no pin. Packets to a closed port are not counted.
 
 **Test.** `QuotaTest.*` checks every window of 70 days. In `test_slow_relays.py`, `test_a_busy_seat_keeps_to_its_quota` used to scale ten seconds up to a month, which no cure but pacing could pass. It now starts
 a seat near the end of its quota, under the same load, and requires that not a byte more is carried, even after a crash. `test_a_visitor_who_spends_a_guards_quota_does_not_move_the_host` is its opposite,

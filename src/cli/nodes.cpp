@@ -94,7 +94,7 @@ Limits read_limits(const Arguments& arguments) {
   if (const Setting* quota = arguments.find("quota")) {
     limits.quota = quota->size();
     if (limits.quota < kLeastQuota) quota->fail("must be at least 60GB");
-    const auto rate = std::max<std::uint64_t>(rate_within(limits.quota), kLeastBandwidth);
+    const std::uint64_t rate = rate_within(limits.quota);
     if (limits.bandwidth == 0 || rate < limits.bandwidth) limits.bandwidth = rate;
   }
   return limits;

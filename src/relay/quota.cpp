@@ -22,6 +22,13 @@ constexpr std::uint64_t kBytesForConnection = 2000;
 constexpr std::uint64_t kSavesInQuota = 10'000;
 // For what comes between two counts, and for dials that are refused afterwards.
 constexpr std::uint64_t kMarginsInQuota = 100;
+// What is kept for each later day, which is about a third of its even share.
+constexpr std::uint64_t kReservesInQuota = 100;
+
+std::uint64_t left_of(std::uint64_t quota, std::uint64_t used) {
+  const std::uint64_t usable = quota - quota / kMarginsInQuota;
+  return usable - std::min(usable, used);
+}
 
 // A packet of one cell and its acknowledgement have a fifth as much in headers.
 std::uint64_t on_the_wire(const Links::Traffic& traffic) {
@@ -71,22 +78,40 @@ void Quota::set_most(std::uint64_t most) {
   if (lifted) save();
 }
 
-std::uint64_t Quota::used() const {
+std::uint64_t Quota::used() const { return used_since(today() - kMonth.count()); }
+
+std::uint64_t Quota::used_since(std::int64_t first_day) const {
   std::uint64_t sum = 0;
   for (const auto& [day, bytes] : days_) {
-    if (day >= today() - kMonth.count()) sum += bytes;
+    if (day >= first_day) sum += bytes;
   }
   return sum;
+}
+
+// Every window that holds today must keep the reserve for its later days. One that no longer has
+// that much shares out what it has, but not in parts too small to be worth a return.
+std::uint64_t Quota::left_today() const {
+  const std::int64_t day = today();
+  const std::uint64_t reserve = most_ / kReservesInQuota;
+  const std::uint64_t todays = used_since(day);
+  std::uint64_t allowed = most_;
+  for (std::int64_t later = 1; later <= kMonth.count(); ++later) {
+    const std::uint64_t left = left_of(most_, used_since(day + later - kMonth.count()) - todays);
+    allowed = std::min(allowed, left - later * std::min(reserve, left / (later + 1)));
+  }
+  return std::min(std::max({allowed, reserve / 2, todays}) - todays, left_of(most_, used()));
 }
 
 void Quota::correct_date(WallTime confirmed) {
   const Duration start = confirmed.time_since_epoch() - (scheduler_.now() - started_);
   if (start_date_ < start + 24h) return;
+  const std::int64_t false_day = today();
   start_date_ = start;
-  const std::int64_t day = today();
-  std::uint64_t& bytes = days_[day];
-  for (auto later = days_.upper_bound(day); later != days_.end(); later = days_.erase(later)) {
-    bytes += later->second;
+  const std::int64_t true_day = today();
+  // Tomorrow may be a true day, by a clock that was only seconds ahead.
+  for (const auto& [day, bytes] : std::exchange(days_, {})) {
+    days_[day > true_day + 1 ? std::max<std::int64_t>(day - (false_day - true_day), 0) : day] +=
+        bytes;
   }
   save();
 }
@@ -104,11 +129,12 @@ void Quota::count() {
 void Quota::review() {
   timer_.start(1s, [this] { review(); });
   count();
-  const std::uint64_t margin = most_ / kMarginsInQuota + (spent_ ? most_ / kMonth.count() : 0);
-  const bool spent = limits() && used() >= most_ - margin;
-  const bool changed = std::exchange(spent_, spent) != spent;
+  // It does not come back for a few minutes' worth.
+  const bool spent = limits() && left_today() <= (spent_ ? most_ / kReservesInQuota / 4 : 0);
+  const bool was_used_up = std::exchange(used_up_, limits() && left_of(most_, used()) == 0);
+  const bool changed = std::exchange(spent_, spent) != spent || used_up_ != was_used_up;
   if (changed || (limits() && counted_ - saved_ >= most_ / kSavesInQuota)) save();
-  if (changed && spent) log::warning("it has used its --quota in the last 31 days");
+  if (used_up_ && !was_used_up) log::warning("it has used its --quota in the last 31 days");
   on_count();
 }
 

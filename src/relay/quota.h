@@ -21,7 +21,9 @@ class Quota {
   void set_most(std::uint64_t most);
   bool limits() const { return most_ > 0; }
   std::uint64_t used() const;
-  // Once true, it stays so until there is room for a day at the steady rate.
+  // Nothing is left of it.
+  bool used_up() const { return used_up_; }
+  // Nothing is left for today. A part is kept for each later day, so that no burst can spend those.
   bool spent() const { return spent_; }
   // Takes back the days that a wall clock skipped which was ahead at this start, or an earlier one.
   void correct_date(WallTime confirmed);
@@ -30,6 +32,8 @@ class Quota {
 
  private:
   std::int64_t today() const;
+  std::uint64_t used_since(std::int64_t first_day) const;
+  std::uint64_t left_today() const;
   void count();
   void review();
   void save();
@@ -47,6 +51,7 @@ class Quota {
   // What went before this was made is not counted, since its days are unknown.
   std::uint64_t counted_;
   std::uint64_t saved_ = counted_;
+  bool used_up_ = false;
   bool spent_ = false;
   Timer timer_{scheduler_};
 };

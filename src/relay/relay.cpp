@@ -187,8 +187,7 @@ void Relay::reconnect(const NodeId& id, int tries) {
 Json Relay::status() const {
   auto trouble = roster_.trouble();
   if (!listening_)
-    trouble =
-        "it has used its --quota in the last 31 days, and is off the network until it has room";
+    trouble = "its --quota has nothing left for today, so it is off the network until it has room";
   if (port_trouble_) trouble = port_trouble_;
   if (!trouble && roster_->height() == 0) trouble = links_.version_trouble();
   if (!trouble) trouble = check_in_.trouble();
@@ -218,7 +217,7 @@ Json Relay::status() const {
               {"directory", directory_.status()}};
   if (quota_ && quota_->limits()) status["quota_used_bytes"] = quota_->used();
   // No trouble, since a supervisor may stop a relay that is unhealthy.
-  if (quota_ && quota_->spent() && listening_)
+  if (quota_ && quota_->used_up() && listening_)
     status["quota"] = "it has used its --quota, but stays on the network, since it may be a guard";
   if (trouble) status["trouble"] = *trouble;
   if (const auto notice = roster_.upgrade_notice()) status["upgrade"] = *notice;

@@ -158,6 +158,14 @@ def test_a_busy_seat_keeps_to_its_quota(lab):
     eventually(lambda: network.authorities()[0].status()["relays_up"] == 16, "it to be back")
 
 
+def test_the_least_quota_gives_a_rate_that_keeps_within_it(lab):
+    network = lab.network(authorities=1, relays=12)
+    flags = ["--network", network.file, "--listen", f"127.0.0.1:{lab.port()}", "--quota", "60GB"]
+    relay = lab.daemon("relay", *flags)
+    kilobytes = eventually(lambda: relay.status().get("weight"), "the relay to be listed")
+    assert kilobytes * 1000 * 2 * 1.2 * 32 * 86400 < 60 * 10**9
+
+
 @known_issue
 def test_answers_to_greetings_keep_to_the_bandwidth(lab):
     network = lab.network(relays=12, authorities=1)

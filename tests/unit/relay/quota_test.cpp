@@ -1,5 +1,6 @@
 #include "relay/quota.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <numeric>
@@ -55,6 +56,32 @@ TEST_F(QuotaTest, OneThatIsSentFarMoreKeepsToItInAnyMonthAndComesBack) {
     ASSERT_LT(sum * 6 / 5, kMost);
     ASSERT_GT(sum, kMost / 2);
   }
+}
+
+TEST_F(QuotaTest, AStrangerKeepsARelayAwayOnlyOnTheDaysOnWhichItSends) {
+  restart();
+  for (int day = 0; day < 70; ++day) {
+    ASSERT_FALSE(quota_->spent()) << day;
+    const std::uint64_t before = traffic_.received;
+    while (!quota_->spent()) {
+      traffic_.received += kMost / 1000;
+      scheduler_.advance(1s);
+    }
+    ASSERT_GT(traffic_.received - before, kMost / 200) << day;
+    ASSERT_LT(quota_->used(), kMost);
+    restart();
+    ASSERT_TRUE(quota_->spent());
+    scheduler_.stall(24h);
+    scheduler_.advance(0s);
+  }
+}
+
+// A known issue: the promise is expected to fail.
+TEST_F(QuotaTest, AStrangerCanTakeARelayAwayForTheRestOfTheDay) {
+  restart();
+  traffic_.received = kMost * 6 / 10;
+  scheduler_.advance(1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(quota_->spent()), "spent");
 }
 
 TEST_F(QuotaTest, ConnectionsCountThoughTheyCarryNothing) {
@@ -130,6 +157,16 @@ TEST_F(QuotaTest, NorDoesAStartThatEndsBeforeTheNetworkHasToldIt) {
   restart();
   quota_->correct_date(scheduler_.wall());
   EXPECT_EQ(quota_->used(), kMost * 3 / 5 + 600);
+}
+
+TEST_F(QuotaTest, DaysThatWereCountedUnderAFalseDateKeepTheirAges) {
+  scheduler_.wall_at_start += 365 * 24h;
+  carried(1);
+  const std::uint64_t used = quota_->used();
+  quota_->correct_date(scheduler_.wall() - 365 * 24h);
+  scheduler_.advance(1s);
+  EXPECT_EQ(quota_->used(), used);
+  EXPECT_FALSE(quota_->spent());
 }
 
 TEST_F(QuotaTest, AMonthThatTheNetworkConfirmsHasPassed) {
