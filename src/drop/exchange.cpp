@@ -35,9 +35,9 @@ bool Exchange::read_head() {
 }
 
 // On a socket with a time limit, a wait ends with EINTR whenever the process is paused.
-std::size_t Exchange::patiently(const std::function<ssize_t()>& transfer) const {
+std::size_t Exchange::await_bytes() {
   for (;;) {
-    const ssize_t size = TEMP_FAILURE_RETRY(transfer());
+    const ssize_t size = TEMP_FAILURE_RETRY(recv(socket_, buffer_.data(), buffer_.size(), 0));
     if (size > 0) return static_cast<std::size_t>(size);
     if (size == 0 || errno != EAGAIN || full_) throw Cut();
   }
@@ -45,8 +45,7 @@ std::size_t Exchange::patiently(const std::function<ssize_t()>& transfer) const 
 
 ByteSpan Exchange::receive() {
   ending_.accepted = received_;
-  const std::size_t size =
-      patiently([this] { return recv(socket_, buffer_.data(), buffer_.size(), 0); });
+  const std::size_t size = await_bytes();
   received_ += size;
   return ByteSpan(buffer_).first(size);
 }
@@ -89,8 +88,10 @@ void Exchange::send_head(unsigned status, std::optional<std::uint64_t> length,
 
 void Exchange::send(ByteSpan bytes) const {
   while (!bytes.empty()) {
-    bytes = bytes.subspan(
-        patiently([&] { return ::send(socket_, bytes.data(), bytes.size(), MSG_NOSIGNAL); }));
+    const ssize_t size =
+        TEMP_FAILURE_RETRY(::send(socket_, bytes.data(), bytes.size(), MSG_NOSIGNAL));
+    if (size < 0 && errno != EAGAIN) throw Cut();
+    bytes = bytes.subspan(std::max<ssize_t>(size, 0));
   }
 }
 

@@ -7,8 +7,8 @@
 namespace lh::drop {
 
 // One request and its response, on a blocking socket that it does not own. Whatever meets a broken
-// connection or a malformed body throws Cut. So does the socket's time limit, while the server is
-// `full`.
+// connection or a malformed body throws Cut. So does the socket's time limit for receiving, while
+// the server is `full`.
 class Exchange {
  public:
   struct Cut : std::exception {};
@@ -35,7 +35,7 @@ class Exchange {
 
  private:
   ByteSpan receive();
-  std::size_t patiently(const std::function<ssize_t()>& transfer) const;
+  std::size_t await_bytes();
 
   int socket_;
   Ending& ending_;

@@ -111,9 +111,7 @@ void Server::sweep(const Session& session) {
 bool Server::start(const Session& session, Caller& caller, bool spare) {
   const int descriptor = caller.socket.get();
   fcntl(descriptor, F_SETFL, 0);
-  for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO}) {
-    setsockopt(descriptor, SOL_SOCKET, option, &kLongestSilence, sizeof kLongestSilence);
-  }
+  setsockopt(descriptor, SOL_SOCKET, SO_RCVTIMEO, &kLongestSilence, sizeof kLongestSilence);
   const auto connection = connections_.emplace(connections_.end());
   const Task ended = lifetime_.guard([this, connection] { end(connection); });
   try {

@@ -11,7 +11,7 @@
 namespace lh::drop {
 namespace {
 
-// Its time limit is a millisecond.
+// Its server is full, and its time limit is a millisecond.
 struct Impatient {
   Impatient() {
     std::array<int, 2> ends{};
@@ -19,32 +19,31 @@ struct Impatient {
     site = FileDescriptor(ends[0]);
     visitor = FileDescriptor(ends[1]);
     const timeval limit{.tv_usec = 1000};
-    setsockopt(site.get(), SOL_SOCKET, SO_SNDTIMEO, &limit, sizeof limit);
+    for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO})
+      setsockopt(site.get(), SOL_SOCKET, option, &limit, sizeof limit);
   }
-  void send(bool full) {
-    Ending ending;
-    const std::atomic<bool> is_full = full;
-    Exchange(site.get(), ending, is_full).send(large);
-  }
+  Exchange exchange() { return {site.get(), ending, full}; }
 
+  Ending ending;
+  const std::atomic<bool> full = true;
   FileDescriptor site;
   FileDescriptor visitor;
   Bytes large = Bytes(std::size_t{16} << 20);
 };
 
-TEST(Exchange, APausedReaderIsWaitedFor) {
+TEST(Exchange, APausedReaderIsWaitedForThoughTheServerIsFull) {
   Impatient pair;
   const std::jthread reader([&] {
     std::this_thread::sleep_for(100ms);
     Bytes got(pair.large.size());
     EXPECT_EQ(recv(pair.visitor.get(), got.data(), got.size(), MSG_WAITALL), std::ssize(got));
   });
-  EXPECT_NO_THROW(pair.send(false));
+  EXPECT_NO_THROW(pair.exchange().send(pair.large));
   shutdown(pair.site.get(), SHUT_WR);
 }
 
-TEST(Exchange, APausedReaderMakesRoomWhenTheServerIsFull) {
-  EXPECT_THROW(Impatient().send(true), Exchange::Cut);
+TEST(Exchange, ASilentSenderMakesRoomWhenTheServerIsFull) {
+  EXPECT_THROW(Impatient().exchange().read_head(), Exchange::Cut);
 }
 
 Transfer::Status ending_of(Pipe& pipe, SystemLoop& loop) {
