@@ -21,8 +21,8 @@ class SystemLoop : public Loop, public DiskHold {
   // While it is stopped `now` stands still, so only timers with no delay fire, and an idle loop
   // never wakes. Then it jumps, as it does when the machine has been suspended.
   void stop_clock(bool stopped);
-  // Any thread may call this.
-  void defer(Task task) override;
+  // Any thread may call this. The disk's may while a derived loop is being destroyed.
+  void defer(Task task) final;
   void on_disk_thread(const Task& work, Task done) override;
   bool is_disk_held() const override;
   // Work that was given before goes on.

@@ -22,7 +22,7 @@ class SystemPool final : public Workers::Pool {
  public:
   using Job = Workers::Job;
 
-  SystemPool(Loop& loop, std::size_t count, Workers::Use use)
+  SystemPool(SystemLoop& loop, std::size_t count, Workers::Use use)
       : loop_(loop), use_(use), started_(static_cast<std::ptrdiff_t>(count)) {
     // Signals are for the loop, and a thread is born with its parent's mask.
     sigset_t all;
@@ -96,7 +96,7 @@ class SystemPool final : public Workers::Pool {
     spare_ = std::move(batch);
   }
 
-  Loop& loop_;
+  SystemLoop& loop_;
   const Workers::Use use_;
   std::latch started_;
   Lifetime lifetime_;
