@@ -10,6 +10,6 @@
 
 **What failed.** Removing the service at once. Nobody had heard that it was leaving, so `revoke` waited for its answer and exited 1. Its sessions now end at once, and it is removed when it has handed over, within 5 s.
 
-**Limits.** Allowed clients' streams there are reset too. The old process is told with `leave`, up to 5 s after the new one takes requests; `restart` returns no sooner. A replaced process of 0.4.0 does not know the request.
+**Limits.** Allowed clients' streams there are reset too. The old process is told with `leave`, up to 5 s after the new one takes requests; `restart` returns no sooner. A replaced process of 0.4.0 [is stopped instead](revoke-misses-draining-040-process.md).
 
 **Test.** `test_replaced_process.py::test_a_revocation_binds_a_process_that_was_not_private`.

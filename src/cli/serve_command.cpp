@@ -114,14 +114,16 @@ class Tenure {
       : loan_(std::move(loan)),
         pages_(metrics_pages(daemon, control)),
         metrics_name_(metrics_address ? metrics_address->to_string() : ""),
-        predecessors_(daemon.loop(), host, daemon.state()),
+        predecessors_(daemon.loop(), host, daemon.state(), std::move(loan_.older)),
         lender_(daemon, host,
                 {.terms = [&, this]() -> Json {
-                   return {{"services", standing_of(host)},
-                           {"added", control.bequest()},
-                           {"host-id", to_hex(host.id().bytes)},
-                           {"metrics", metrics_name_},
-                           {"take-over", given.takes_over}};
+                   Json terms{{"services", standing_of(host)},
+                              {"added", control.bequest()},
+                              {"host-id", to_hex(host.id().bytes)},
+                              {"metrics", metrics_name_},
+                              {"take-over", given.takes_over}};
+                   if (const auto& older = predecessors_.older()) older->name_in(terms);
+                   return terms;
                  },
                  .metrics = [this] { return metrics_ ? metrics_->descriptor() : -1; },
                  .needs_restart = [&] { return arguments.needs_restart(Reloadable::options()); },
@@ -134,7 +136,7 @@ class Tenure {
     if (metrics_address && !loan_.metrics)
       metrics_.emplace(daemon.loop(), *metrics_address, pages_);
     if (!loan_.lender) {
-      predecessors_.take_place();
+      predecessors_.note_lender_left();
       return;
     }
     control.inherit(loan_.terms.at("added"));
@@ -147,7 +149,7 @@ class Tenure {
     };
     replacement_->on_dismissed = [this] { predecessors_.take_place(); };
     replacement_->on_lender_left = [&daemon, this] {
-      predecessors_.take_place();
+      predecessors_.note_lender_left();
       daemon.say_ready();
     };
     replacement_->on_failed = [&](const std::string& why) {
@@ -156,6 +158,8 @@ class Tenure {
     };
   }
 
+  Predecessors& predecessors() { return predecessors_; }
+  Lender& lender() { return lender_; }
   void stop_replacing() {
     if (replacement_) replacement_->call_off();
   }
@@ -206,10 +210,12 @@ int serve(const Arguments& arguments) try {
   host.on_reachable = [&](const std::string& name, const ServiceKey& key) {
     if (!control.reached(name)) daemon.print(name + " " + format_address(key));
   };
+  Tenure tenure(arguments, given, daemon, host, control, std::move(loan), metrics_address);
   host.on_removed = [&](const std::string& name, const ServiceKey& key) {
     daemon.announce_removal(name, format_address(key));
+    tenure.predecessors().tell({{"command", "removed"}, {"address", format_address(key)}});
   };
-  Tenure tenure(arguments, given, daemon, host, control, std::move(loan), metrics_address);
+  tenure.lender().on_network_changed = [&node] { node.network_changed(); };
   daemon.role_health = [&] { return host.health(); };
   daemon.troubles = [&] { return troubles_of(host.health(), control); };
   daemon.reload = [&](const DiskDone& done) {
@@ -233,7 +239,11 @@ int serve(const Arguments& arguments) try {
     node.drain_host(hurried ? 0s : given.drain, stop);
   };
   answer_network_status(daemon.control(), host.origin());
-  answer_sleep(daemon, node);
+  answer_sleep(daemon, node, [&tenure](const std::string& command) {
+    // One that slept too would never end if this one died.
+    if (command != "wake")
+      tenure.predecessors().tell({{"command", command == "sleep" ? "stop" : command}});
+  });
   return daemon.run([&] { return node.host_status(); });
 } catch (const std::runtime_error& error) {
   if (arguments.flag("replace")) tell_starter(error.what());

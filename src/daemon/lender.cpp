@@ -29,6 +29,12 @@ ino_t control_file_in(int open_folder) {
   return fstatat(open_folder, control_socket({}).c_str(), &facts, 0) == 0 ? facts.st_ino : 0;
 }
 
+std::optional<std::string> name_at(const Host& host, const std::string& address) {
+  const auto parsed = parse_address(address);
+  const auto* key = std::get_if<ServiceKey>(&parsed);
+  return key != nullptr ? host.name_of(*key) : std::nullopt;
+}
+
 std::string last_words_on(Socket& socket) {
   ByteArray<4096> block{};
   const Transfer got = socket.read(block);
@@ -81,22 +87,29 @@ void Lender::answer_successors(const Reply& borrower) {
     const Time since = daemon_.loop().now() - 2 * kOccupiedGap;
     reply.send({{"occupied", host_.loop_commons()->places_occupied(since)}});
   });
-  const auto compare = [this, borrower](const Json& later, const Reply& reply) {
-    if (!is_replaced()) throw UsageError("no process has taken this host's place");
-    // That request comes by another connection, and may be unread yet.
-    leave(borrower);
-    const auto parsed = parse_address(later.at("address").get<std::string>());
-    const auto* key = std::get_if<ServiceKey>(&parsed);
-    const auto name = key != nullptr ? host_.name_of(*key) : std::nullopt;
-    if (name && supersedes(later, access_to(host_, *name))) {
-      log::info(
-          "a newer process has later keys for a service, or has made it private, so that ends "
-          "here");
-      on_superseded(*name);
-    }
-    reply.send(Json::object());
+  const auto handle = [&](const char* command, std::vector<std::string> fields, auto act) {
+    successors_->handle(command, std::move(fields),
+                        [=, this](const Json& news, const Reply& reply) {
+                          if (!is_replaced())
+                            throw UsageError("no process has taken this host's place");
+                          // That request comes by another connection, and may be unread yet.
+                          leave(borrower);
+                          act(news);
+                          reply.send(Json::object());
+                        });
   };
-  successors_->handle("serving", {"address", "keys", "private"}, compare);
+  handle("serving", {"address", "keys", "generation", "private"}, [this](const Json& later) {
+    const auto name = name_at(host_, later.at("address"));
+    if (!name || !supersedes(later, access_to(host_, *name))) return;
+    log::info(
+        "a newer process has later keys for a service, or has made it private, so that ends here");
+    on_superseded(*name);
+  });
+  handle("removed", {"address"}, [this](const Json& news) {
+    if (const auto name = name_at(host_, news.at("address"))) on_superseded(*name);
+  });
+  handle("network-changed", {}, [this](const Json& /*news*/) { on_network_changed(); });
+  handle("stop", {}, [this](const Json& /*news*/) { daemon_.loop().stop(); });
 }
 
 bool Lender::is_replaced() const {

@@ -25,9 +25,10 @@ class Lender {
 
   // Another process has taken its place, and it is about to drain.
   Callback<> on_replaced;
-  // After that: a later process has later keys for the service of that name, or has made it
-  // private.
+  // After that: a later process has given that service other keys, made it private or removed it.
   Callback<const std::string&> on_superseded;
+  // A later process has been told so.
+  Callback<> on_network_changed;
 
  private:
   void lend(const Json& request, const Reply& reply);

@@ -23,16 +23,20 @@ Json access_to(Host& host, const std::string& name) {
   const Identity& identity = host.require(name).identity();
   return {{"address", format_address(identity.key())},
           {"keys", to_hex(hash("key generation", {identity.terms().generation.salt}).bytes)},
+          {"generation", identity.terms().generation.number},
           {"private", is_private(host.config_of(name))}};
 }
 
 bool supersedes(const Json& later, const Json& earlier) {
   // 0.4.0 does not name its keys.
-  return earlier.value("keys", later.at("keys")) != later.at("keys") ||
+  const char* keys = earlier.contains("keys") ? "keys" : "generation";
+  return earlier.value(keys, later.at(keys)) != later.at(keys) ||
          (later.at("private") == true && earlier.at("private") != true);
 }
 
-Predecessors::Predecessors(Loop& loop, Host& host, const Path& state) : loop_(loop), host_(host) {
+Predecessors::Predecessors(Loop& loop, Host& host, const Path& state,
+                           std::optional<OlderLender> older)
+    : loop_(loop), host_(host), older_(std::move(older)) {
   for (const Path& socket : std::filesystem::directory_iterator(state)) {
     const std::string name = socket.filename();
     if (!name.starts_with(kPrefix) || !name.ends_with(kSuffix)) continue;
@@ -58,31 +62,48 @@ void Predecessors::connected(Place process, const Path& socket, std::error_code 
       host_.loop_commons()->record_of(place)->occupied = loop_.now();
   };
   link.on_ended = [this, process] { processes_.erase(process); };
-  tell(*process, host_.names());
+  flush();
   ask();
 }
 
 void Predecessors::take_place() {
   if (std::exchange(in_place_, true)) return;
-  for (Process& process : processes_) tell(process, host_.names());
-  host_.on_installed = lifetime_.guard([this](const std::string& name) {
-    for (Process& process : processes_) tell(process, {name});
-  });
+  for (const std::string& name : host_.names()) tell_access(name);
+  host_.on_installed = lifetime_.guard(std::bind_front(&Predecessors::tell_access, this));
+  flush();
+}
+
+void Predecessors::note_lender_left() {
+  lender_left_ = true;
+  take_place();
+  flush();
 }
 
 // The other compares, so that one that is frozen finds the news waiting when it wakes.
-void Predecessors::tell(Process& process, const std::vector<std::string>& services) {
-  if (!in_place_ || !process.link) return;
-  for (const std::string& name : services) {
-    Json request = access_to(host_, name);
-    request["command"] = "serving";
-    process.link->send(request);
+void Predecessors::tell_access(const std::string& name) {
+  Json news = access_to(host_, name);
+  news["command"] = "serving";
+  tell(news);
+}
+
+void Predecessors::tell(const Json& news) {
+  for (Contact& process : processes_) process.unsent.push_back(news);
+  if (older_) for_older_.push_back(news);
+  flush();
+}
+
+void Predecessors::flush() {
+  for (Contact& process : processes_) {
+    if (!in_place_ || !process.link) continue;
+    for (const Json& news : std::exchange(process.unsent, {})) process.link->send(news);
   }
+  if (!lender_left_ || !older_) return;
+  for (const Json& news : std::exchange(for_older_, {})) older_->take(news);
 }
 
 void Predecessors::ask() {
   if (!processes_.empty()) next_question_.start(kOccupiedGap, [this] { ask(); });
-  for (Process& process : processes_) {
+  for (Contact& process : processes_) {
     if (process.link && process.link->is_idle()) process.link->send({{"command", "occupied"}});
   }
 }

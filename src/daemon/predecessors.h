@@ -3,6 +3,7 @@
 #include <list>
 
 #include "daemon/lender_link.h"
+#include "daemon/older_lender.h"
 #include "service/host.h"
 
 // A host's dealings with the replaced processes that still drain. See docs/protocol/replace.md.
@@ -14,7 +15,7 @@ inline constexpr Duration kOccupiedGap = 500ms;
 // A new name for the socket by which every later host of that folder finds this process.
 Path socket_for_successors(const Path& state);
 
-// A service's `address`, a name for its `keys`, and whether it is `private`.
+// A service's `address`, a name for its `keys`, their `generation`, and whether it is `private`.
 Json access_to(Host& host, const std::string& name);
 // Whether a process that serves on the earlier terms would miss or ignore a revocation.
 bool supersedes(const Json& later, const Json& earlier);
@@ -22,25 +23,36 @@ bool supersedes(const Json& later, const Json& earlier);
 // It finds them in the state folder, so none is lost when a process between them ends or crashes.
 class Predecessors {
  public:
-  Predecessors(Loop& loop, Host& host, const Path& state);
+  Predecessors(Loop& loop, Host& host, const Path& state, std::optional<OlderLender> older);
 
   // This host has the folder for good. From now on they hear of the access to each of its services.
   void take_place();
+  // Before that, a signal to one of 0.4.0 would tell a service manager that the service is
+  // stopping.
+  void note_lender_left();
+  // It waits for `take_place`.
+  void tell(const Json& news);
+  const std::optional<OlderLender>& older() const { return older_; }
 
  private:
-  struct Process {
+  struct Contact {
     std::unique_ptr<Socket> dial;
     std::optional<LenderLink> link;
+    std::vector<Json> unsent;
   };
-  using Place = std::list<Process>::iterator;
+  using Place = std::list<Contact>::iterator;
 
   void connected(Place process, const Path& socket, std::error_code error);
-  void tell(Process& process, const std::vector<std::string>& services);
+  void tell_access(const std::string& name);
+  void flush();
   void ask();
 
   Loop& loop_;
   Host& host_;
-  std::list<Process> processes_;
+  std::list<Contact> processes_;
+  std::optional<OlderLender> older_;
+  std::vector<Json> for_older_;
+  bool lender_left_ = false;
   bool in_place_ = false;
   Timer next_question_{loop_};
   Lifetime lifetime_;

@@ -29,14 +29,23 @@ constexpr Duration kLongestStandstill = 30s;
 // For services that were held back to publish, while the lender still serves them.
 constexpr Duration kLongestOverlap = 5s;
 
-// Why this host cannot yet stand in for the lender, for one service.
-std::optional<std::string> shortfall(const Json& before, const Json& now) {
+// Why this host cannot stand in for the lender, for one service, whatever the network does.
+std::optional<std::string> defect(const Json& before, const Json& now) {
   if (before["settled"] != true) return std::nullopt;
-  if (!before.contains("unwell")) {
-    if (now.contains("unwell")) return now["unwell"].get<std::string>();
-    if (now.contains("checking")) return "its backends have not answered yet";
+  if (now["can_sign"] != true) return "there is no signing key for this period";
+  Json doubtful = now["ailing"];
+  doubtful.update(now["unjudged"]);
+  for (const auto& [port, ailment] : doubtful.items()) {
+    // 0.4.0 does not say which port is unwell.
+    const bool was_so =
+        before.contains("ailing") ? before["ailing"].contains(port) : before.contains("unwell");
+    if (!was_so) return fmt::format("the backend of port {} {}", port, ailment.get<std::string>());
   }
-  if (now["settled"] == true) return std::nullopt;
+  return std::nullopt;
+}
+
+std::optional<std::string> shortfall(const Json& before, const Json& now) {
+  if (before["settled"] != true || now["settled"] == true) return std::nullopt;
   return now.value("trouble", "it is not reachable");
 }
 
@@ -55,8 +64,10 @@ Loan borrow_folder(const Path& state, std::size_t services) {
     if (error.empty() && enclosed.size() == 2 && enclosed[0]) {
       const auto count = static_cast<int>(services + answer.at("added").size());
       watchdog->feed(kLongestStart + kStartForEach * count);
-      return {FolderLock(std::move(enclosed[0])), question.take_connection(),
-              std::move(enclosed[1]), std::move(answer), std::move(watchdog)};
+      Loan loan{FolderLock(std::move(enclosed[0])), question.take_connection(),
+                std::move(enclosed[1]), std::move(answer), std::move(watchdog)};
+      loan.older = OlderLender::find(state, loan.lender.get(), loan.terms);
+      return loan;
     }
     const std::string why = answer.value("message", "it lent no lock");
     const bool passing = error == "not_running" || error == kBeingReplaced || question.was_cut();
@@ -76,6 +87,11 @@ Json standing_of(Host& host) {
     service["settled"] = running.settled();
     service.update(access_to(host, service["name"]));
     service["passed"] = running.sessions().passed_checks();
+    service["can_sign"] = running.identity().can_sign_at(running.network_time());
+    service["ailing"] = service["unjudged"] = Json::object();
+    for (const auto& [port, ailment] : running.sessions().ailing_ports())
+      service[ailment ? "ailing" : "unjudged"][std::to_string(port)] =
+          ailment.value_or("has not answered yet");
   }
   return services;
 }
@@ -89,15 +105,22 @@ Replacement::Replacement(SystemLoop& loop, Host& host, Loan& loan)
     before_.emplace(service.at("address"), service);
   for (const Json& now : standing_of(host)) {
     const auto before = before_.find(now["address"].get<std::string>());
+    const std::string name = now["name"];
+    Service& own = host.require(name);
+    own.hold_back(true);
+    unchecked_.insert(name);
     if (before == before_.end()) continue;
     const Json& was = before->second;
-    Service& own = host.require(now["name"]);
+    try {
+      check_generation(name, was.value("generation", 0U), now["generation"]);
+    } catch (const UsageError& error) {
+      throw Error(error.what());
+    }
     own.sessions().take_word(was.value("passed", std::vector<std::string>()));
     // Its descriptor would shut the lender or its visitors out, or let strangers in.
     if (supersedes(now, was) || was.at("private") != now["private"] ||
         was.contains("any_key") != now.contains("any_key")) {
-      own.hold_back(true);
-      held_back_.push_back(now["name"]);
+      held_back_.insert(unchecked_.extract(name));
     }
   }
   lender_.on_answer = [this](const Json& answer) {
@@ -117,20 +140,30 @@ void Replacement::tick() {
 void Replacement::look() {
   const Time began = loop_.now();
   std::size_t behind = 0;
+  bool has_defect = false;
   std::string why;
   for (const Json& service : standing_of(host_)) {
     const auto before = before_.find(service["address"].get<std::string>());
-    const auto lack = before != before_.end() ? shortfall(before->second, service) : std::nullopt;
-    if (lack && ++behind == 1)
+    if (before == before_.end()) continue;
+    const auto own = defect(before->second, service);
+    const auto lack = own ? own : shortfall(before->second, service);
+    if (lack && (++behind == 1 || (own && !has_defect)))
       why = fmt::format("service '{}': {}", service.value("name", ""), *lack);
+    has_defect |= own.has_value();
+  }
+  // One that then failed would have taken visits, and would end their streams.
+  if (!has_defect && !unchecked_.empty()) {
+    release(unchecked_);
+    fewest_behind_ = SIZE_MAX;
+    return next_look_.start(kLookGap, [this] { look(); });
   }
   if (!watchdog_ && (behind == 0 || began >= deadline_)) {
     lender_.send({{"command", "leave"}});
     return on_dismissed();
   }
   if (behind == 0) {
-    if (!commit()) return;
     deadline_ = began + (held_back_.empty() ? 0s : kLongestOverlap);
+    if (!commit()) return;
     return next_look_.start(0s, [this] { look(); });
   }
   if (watchdog_ && behind < fewest_behind_) {
@@ -142,6 +175,12 @@ void Replacement::look() {
   next_look_.start(kLookGap + 10 * (loop_.now() - began), [this] { look(); });
 }
 
+void Replacement::release(std::set<std::string>& names) {
+  for (const std::string& name : std::exchange(names, {})) {
+    if (Service* service = host_.find(name)) service->hold_back(false);
+  }
+}
+
 bool Replacement::commit() {
   if (!watchdog_) return true;
   try {
@@ -151,9 +190,8 @@ bool Replacement::commit() {
     return false;
   }
   watchdog_.reset();
-  for (const std::string& name : held_back_) {
-    if (Service* service = host_.find(name)) service->hold_back(false);
-  }
+  release(unchecked_);
+  release(held_back_);
   return true;
 }
 

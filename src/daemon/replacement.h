@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "daemon/lender_link.h"
+#include "daemon/older_lender.h"
 #include "runtime/state_folder.h"
 #include "runtime/system_loop.h"
 #include "runtime/watchdog.h"
@@ -26,20 +27,22 @@ struct Loan {
   // Its answer to `replace`.
   Json terms = Json::object();
   std::unique_ptr<Watchdog> watchdog{};
+  std::optional<OlderLender> older{};
 };
 
 // Locks the folder, or borrows it from the host that has. If that is being replaced already, this
 // waits, and borrows from whichever is left. `services` is how many are configured. Throws Error.
 Loan borrow_folder(const Path& state, std::size_t services);
 
-// Each service's health, whether it is `settled`, the checks that it has `passed`, and
-// `access_to` it.
+// Each service's health, whether it is `settled`, the checks that it has `passed`, its `ailing`
+// ports, and `access_to` it.
 Json standing_of(Host& host);
 
 // Waits until this host does all that the lender did, and then tells that to leave.
 class Replacement {
  public:
   // Takes the loan's connection and watchdog. Its terms' `services` are the lender's `standing_of`.
+  // Throws Error if a service has earlier keys than there.
   Replacement(SystemLoop& loop, Host& host, Loan& loan);
 
   // This host is stopping, so the lender must stay.
@@ -56,6 +59,7 @@ class Replacement {
  private:
   void tick();
   void look();
+  void release(std::set<std::string>& names);
   bool commit();
   void note_lender_left();
 
@@ -67,8 +71,10 @@ class Replacement {
   std::unique_ptr<Watchdog> watchdog_;
   // The lender's health, by each service's address.
   std::map<std::string, Json> before_;
-  // The names of the services that are held back.
-  std::vector<std::string> held_back_;
+  // The services that are held back until the replacement is decided, and the rest, which are so
+  // until all that this machine alone can show is well.
+  std::set<std::string> held_back_;
+  std::set<std::string> unchecked_;
   std::size_t fewest_behind_ = SIZE_MAX;
   Time deadline_;
   Timer next_look_{loop_};

@@ -159,7 +159,11 @@ void HostControl::inherit(const Json& bequest) {
     ServiceConfig config = read_added(one.at("request"));
     config.replaces = true;
     // It has since been put in the configuration.
-    if (host_.find(config.name) != nullptr) continue;
+    if (const Service* configured = host_.find(config.name)) {
+      if (!config.key || IdentityKey(*config.key).public_key() == configured->key()) continue;
+      throw Error(
+          fmt::format("a service with another key was added under the name '{}'", config.name));
+    }
     GuestList guests;
     const Setting table = fields({{"clients", one.at("clients")}});
     for (const Setting& client : table["clients"].members)

@@ -169,13 +169,9 @@ void Host::check_key(const StoredService& found, const Service& running) const {
     throw UsageError(
         fmt::format("the key of service '{}' has gone from {}", name, (state_ / "keys").string()));
   }
-  const std::uint32_t generation = found.identity->terms().generation.number;
-  const std::uint32_t in_use = running.identity().terms().generation.number;
-  if (same && generation < in_use) {
-    throw UsageError(fmt::format(
-        "service '{}' has keys of generation {}, and those on disk are of generation {}; put the "
-        "newer ones back",
-        name, in_use, generation));
+  if (same) {
+    check_generation(name, running.identity().terms().generation.number,
+                     found.identity->terms().generation.number);
   }
   const WallTime now = running.network_time();
   if (same && running.identity().can_sign_at(now) && !found.identity->can_sign_at(now)) {

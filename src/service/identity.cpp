@@ -41,6 +41,14 @@ void require_noted(const Path& state, const std::string& name, const Path& file,
 
 }  // namespace
 
+void check_generation(const std::string& name, std::uint32_t in_use, std::uint32_t on_disk) {
+  if (on_disk >= in_use) return;
+  throw UsageError(fmt::format(
+      "service '{}' has keys of generation {}, and those on disk are of generation {}; put the "
+      "newer ones back",
+      name, in_use, on_disk));
+}
+
 void refuse_other_spellings(const Path& state, const std::set<std::string>& names) {
   if (names.empty()) return;
   std::error_code ignored;

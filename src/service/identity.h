@@ -20,6 +20,9 @@ Secret require_service_key(const Path& file);
 // it was typed would be passed over. Throws UsageError.
 void refuse_other_spellings(const Path& state, const std::set<std::string>& names);
 
+// Throws UsageError if that would take a running service back to earlier keys.
+void check_generation(const std::string& name, std::uint32_t in_use, std::uint32_t on_disk);
+
 // What lets a host speak for one address: its identity key, or signing keys for a limited time.
 class Identity {
  public:

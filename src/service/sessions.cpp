@@ -72,6 +72,15 @@ bool Sessions::is_health_known() const {
   });
 }
 
+std::map<std::uint16_t, std::optional<std::string>> Sessions::ailing_ports() const {
+  std::map<std::uint16_t, std::optional<std::string>> ailing;
+  for (const auto& [port, offer] : offers_) {
+    if (offer.health && (offer.health->ailment() || !offer.health->is_known()))
+      ailing[port] = offer.health->ailment();
+  }
+  return ailing;
+}
+
 std::vector<std::string> Sessions::passed_checks() const {
   std::vector<std::string> passed;
   for (const auto& [port, offer] : offers_) {

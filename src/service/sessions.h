@@ -66,6 +66,8 @@ class Sessions {
   std::vector<std::uint16_t> ports_down();
   // Why it should leave visitors to a host that is well. See PortHealth.
   std::optional<std::string> ailment() const { return ailment_; }
+  // The ports whose backends are not known to be well, each with its ailment if it has been judged.
+  std::map<std::uint16_t, std::optional<std::string>> ailing_ports() const;
   // False until each backend has been looked at.
   bool is_health_known() const;
   // For a process that replaces this one, and from one that this replaces. See PortHealth.

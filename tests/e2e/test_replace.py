@@ -140,7 +140,7 @@ def test_one_whose_backend_is_down_gives_up(lab, site, old, client):
     eventually(lambda: visit(client, site.address).by == "old" and old.status()["healthy"])
 
 
-@pytest.mark.parametrize("change", ["keys", "private"])
+@pytest.mark.parametrize("change", ["keys", "private", "none"])
 def test_one_that_fails_has_shut_no_visitor_out(lab, site, old, client, change):
     """What fails is another service's backend, so this one could publish."""
     config = lab.folder("config") / "host.toml"
@@ -156,6 +156,15 @@ def test_one_that_fails_has_shut_no_visitor_out(lab, site, old, client, change):
         assert visit(client, site.address).by == "old"
         time.sleep(0.5)
     assert new.wait() == 1 and visit(client, site.address).by == "old"
+
+
+def test_a_port_that_was_down_excuses_no_other(lab, site, client):
+    down = f"--port=81=127.0.0.1:{lab.port()}"
+    old = site.start("old", down, f"--port=7={lab.backend(echo).target}")
+    assert old.address == site.address
+    new = site.replace(old, "new", down, f"--port=7=127.0.0.1:{lab.port()}")
+    assert new.wait() == 1 and "the backend of port 7 is down" in new.log.read_text()
+    in_place(site.replace(old, "new", down))
 
 
 def test_one_that_cannot_open_its_control_socket_leaves_the_old_one(site, old, client):

@@ -1,11 +1,16 @@
 """What a host must still learn from, and tell to, the replaced processes that drain."""
 
+import os
 import signal
+import subprocess
+import sys
 from contextlib import suppress
 
 import pytest
-from harness import echo, eventually, run
-from harness.replicas import Replicas
+from harness import BINARY, PATIENCE, echo, eventually, run
+from harness.clocks import wrong_by
+from harness.replicas import Origin, Replicas, visit
+from harness.servers import running
 from test_health import host_one_worker, paused_upload, stays_well
 from test_replace import echoes, in_place
 
@@ -20,7 +25,7 @@ class Club:
         self.admit("any-key")
         self.flags = "--config", self.config, "--drain=10m"
         self.first = self.host = self.site.start("a", *self.flags)
-        address = self.host.address_of("club")
+        self.address = address = self.host.address_of("club")
         self.key = run("client", "key", address, "--state", client.state).stdout.strip()
         self.stream = lab.enter_context(client.connect(address, 7))
         assert self.is_served()
@@ -114,3 +119,93 @@ def test_an_upload_fails_no_health_check_after_a_second_restart(lab, network, cl
             has_left(old)
         assert old.wait() == 0
         stays_well(host)
+
+
+@pytest.mark.parametrize("by", ["removal", "sleep"])
+def test_a_removal_or_sleep_ends_the_streams_of_a_replaced_process(lab, network, client, by):
+    club = Club(lab, network, client)
+    club.replace()
+    has_left(club.first)
+    assert club.is_served()
+    club.config.write_text("")
+    run("sleep" if by == "sleep" else "reload", "--state", club.host.state)
+    assert club.first.wait() == 0
+
+
+# Lends its folder as 0.4.0 does, for one service that admits any key, and then drains for ever.
+OLDER_LENDER = """
+import fcntl, json, os, signal, socket, sys
+os.chdir(sys.argv[1])
+lock = os.open(".", os.O_RDONLY)
+fcntl.flock(lock, fcntl.LOCK_EX)
+service = {"address": sys.argv[2], "private": False, "any_key": True, "settled": True}
+control = socket.create_server("control.sock", family=socket.AF_UNIX)
+print(flush=True)
+def answer(asker, **fields):
+    asker.sendall(json.dumps(fields).encode() + b"\\n")
+def asked(asker, command):
+    assert json.loads(asker.recv(999))["command"] == command
+    return asker
+borrower = asked(control.accept()[0], "replace")
+socket.send_fds(borrower, [bytes(1)], [lock])
+borrower.sendall(bytes(1))
+answer(borrower, services=[service], added=[], metrics="", **{"take-over": False})
+answer(asked(control.accept()[0], "status"), services=[service | {"generation": 0}])
+answer(asked(borrower, "leave"), leaving=True)
+os.close(lock)
+print(flush=True)
+signal.pause()
+"""
+
+
+@pytest.mark.parametrize("change", ["private", "keys"])
+def test_a_process_that_takes_no_news_is_stopped_for_a_change(lab, network, client, change):
+    club = Club(lab, network, client)
+    club.stream.close()
+    club.first.stop()
+    words = [sys.executable, "-c", OLDER_LENDER, club.first.state, club.address]
+    older = lab.enter_context(running(*words, stdout=subprocess.PIPE))
+    older.stdout.readline()
+    second = club.site.replace(club.first, "a", *club.flags)
+    older.stdout.readline()
+    club.replace()
+    assert second.wait() == 0 and older.poll() is None
+    if change == "keys":
+        run("service", "retire", "club", "--state", club.host.state)
+    else:
+        club.admit("private")
+    run("reload", "--state", club.host.state)
+    assert -older.wait(PATIENCE) in (signal.SIGTERM, signal.SIGINT)
+
+
+@pytest.mark.parametrize("keys", ["earlier", "for later"])
+def test_keys_that_cannot_serve_fail_a_restart(lab, network, client, keys):
+    vault, state = lab.folder("vault"), lab.folder("state")
+    address = run("service", "key", "default", "--state", vault).stdout.strip()
+    (state / "keys").mkdir()
+
+    def sign(name, *flags, env=None):
+        words = ["service", "sign", "default", "--state", vault, "--network", network.file]
+        subprocess.run([BINARY, *words, "--out", vault / name, *flags], check=True, env=env)
+        return vault / name
+
+    wrong = sign("first")
+    sign("second", "--supersede").rename(state / "keys/default.signing")
+    host = lab.host(network, {80: Origin(lab, "old").backend.target}, state=state)
+    assert host.address == address
+    if keys == "for later":
+        wrong = sign("third", "--supersede", env=os.environ | wrong_by(86400))
+    wrong.rename(state / "keys/default.signing")
+    why = "put the newer ones back" if keys == "earlier" else "no signing key for this period"
+    assert why in run("restart", "--state", state, status=1).stderr
+    assert visit(client, address).by == "old"
+
+
+def test_a_restart_gives_no_added_services_name_to_another(lab, network, client):
+    club, vault = Club(lab, network, client), lab.folder("vault")
+    port, state = f"--port=80={club.site.origins['a'].backend.target}", club.host.state
+    address = run("service", "key", "chat", "--state", vault).stdout.strip()
+    run("service", "add", "chat", port, "--key", vault / "keys/chat.key", "--state", state)
+    club.config.write_text(club.table.replace("club", "chat"))
+    assert "another key" in run("restart", "--state", state, status=1).stderr
+    assert visit(client, address).by == "a"

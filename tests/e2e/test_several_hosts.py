@@ -63,7 +63,7 @@ def test_no_visit_fails_when_a_replacement_fails(lab, site, client):
     assert host.address == site.address
     with site.visited(client) as crowd:
         broken = site.replace(host, "new", f"--port=81=127.0.0.1:{lab.port()}")
-        eventually(lambda: len(service_of(host)["instances"]) == 2)
+        eventually(lambda: "the backend of port 81 is down" in broken.log.read_text())
         crowd.wait_for("old")
         broken.kill()
         crowd.wait_for("old")
