@@ -11,7 +11,8 @@ An authority could be filled in the same way.
 At a visible relay or an authority strangers stay loose, since they only fetch the roster, measure, or wait to be listed. A guard still closes no used link that it has answered.
 [The protocol](../../docs/protocol/link.md) has the shares.
 
-**Cost.** A guard's users have 85% of its files, and not 90%. To displace a caller before it greets, a flood must open a fortieth of the files in that time, which is 13,000 connections under the package's limit.
+**Cost.** A guard's users have 85% of its files, and not 90%. The limit for each site begins as much earlier, so that filling a guard takes as many addresses as before.
+To displace a caller before it greets, a flood must open a fortieth of the files in that time, which is 13,000 connections under the package's limit.
 
 **No cure for the rest.** Strangers who greet a guard and open a channel still fill its users' part. An attacker can run an ordinary client at each address, so the guard sees just what that many users would show it.
 For the next caller it must then either refuse, or close a link that may be an honest user's. Closing would let the attacker move any user at a moment of its choosing. Refusing moves only those who dial meanwhile.

@@ -14,7 +14,7 @@ constexpr Duration kUnusedLife = 3min;
 constexpr Duration kWatchGap = 10s;
 constexpr Duration kLongestUnacknowledged = 35s;
 constexpr std::size_t kMostFromOneAddress = 1024;
-// Once three quarters of the links are taken.
+// Once seven tenths of the links are taken.
 constexpr std::size_t kMostFromOneSite = 16;
 // In fortieths of the links: how many may be firm when a stranger's becomes so, and a listed
 // node's, and how many may be open before loose ones are closed. The last tenth is needed to dial.
@@ -242,7 +242,7 @@ void Links::admit(std::unique_ptr<Socket> socket) {
       const auto count = counts.find(key);
       return count != counts.end() && count->second >= most;
     };
-    const bool scarce = links_.size() >= most_links_ - most_links_ / 4;
+    const bool scarce = links_.size() >= most_links_ * 7 / 10;
     if (holds(by_address_, address, kMostFromOneAddress)) return;
     if (scarce && holds(by_site_, site, kMostFromOneSite)) return;
   }
