@@ -180,7 +180,12 @@ The 458 faults were 80 power losses, 75 kills, 71 emptied folders, 60 pauses, 54
 | A visit is answered in 10 s, from 45 s after a fault | 4,239 | 0 |
 | `reachable` is true | 9,565 | **10** |
 
-Those ten were one episode, which was not repeated or traced. With all authorities dead, a relay lost power for 2.5 s, and visits to one service then timed out for 46 s. The tester's way of faking a power loss may be the cause.
+Those ten were one episode, which was not repeated. With all authorities dead, a relay lost power for 2.5 s, and visits to one service then timed out for 46 s.
+The record shows that the host's other service was served throughout, and that the outage ended only because its guard was killed, which made it rebuild every circuit. So the circuits to that service's points were dead, and it had not been told.
+The record has no paths, so that they all crossed that relay is inferred.
+
+A link's keep-alive should have told it within 25 s. But the tester faked the power loss by killing the relay and dropping its FINs, and the kernel's orphaned sockets went on answering keep-alives.
+With plain sockets, that rule and a keep-alive every 2 s, the reset came after 107 s. To an idle link such a relay is a frozen one, and the episode fits [that known issue](bugs/frozen-third-hops.md).
 
 It is a weak test of errors. No visit was `overloaded`, and four rules had under ten cases. After seeing hits, the tester also excused 2 `GET`s that were told `busy` but arrived, 9 streams that were slow or whose progress
 was not recorded, 4 streams of a frozen host, 3 fetches with over two seats out, a starting standby's publish, and the visits of a node that was emptied while the authorities were dead.

@@ -12,4 +12,5 @@
 
 **Test.** `test_local_users.py::test_a_socket_that_is_bound_to_the_loopback_device_keeps_its_user`, and the test after it.
 
-**Open,** with no test. A model tester's bound socket still got no keys at its device's second address, since the kernel picks the first as the source.
+**Later.** A model tester's bound socket still got no keys at its device's second address, since the kernel picks the first as the source.
+The devices are now tried for any source that is one of the machine's addresses. The second test has that case, which failed without this.

@@ -1,11 +1,11 @@
 # A relay behind a forwarded port moves without listening
 
-**Found by** a model tester. It is still open.
+**Found by** a model tester.
 
 **How it shows.** A relay with `--listen NAME:9001 --advertise NAME:443` cannot be reached once the name has moved, and its `status` says so: two runs of two. With the same port in both it stays healthy.
 
-**Cause.** [The earlier fix](relay-moves-without-listening.md) moves the listener only if the two settings have the same text, port included. See `run_relay`.
+**Cause.** [The earlier fix](relay-moves-without-listening.md) moved the listener only if the two settings had the same text, port included. See `run_relay`.
 
-**Untried cure.** Compare the names alone, and move each such listener with its own port.
+**Fix.** It compares the names alone, and moves each such listener with its own port.
 
-**Test.** `test_operators.py::test_a_relay_that_advertises_another_port_listens_where_its_name_has_moved` is expected to fail.
+**Test.** `test_operators.py::test_a_relay_that_advertises_another_port_listens_where_its_name_has_moved` failed without the fix.

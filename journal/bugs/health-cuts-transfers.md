@@ -17,5 +17,8 @@ So it is a known issue: `BackendUseTest.ATransferThatStandsStillCanHideAHang`.
 Sending only new visits to the standby is no way out, since that is all that yielding ever does. Let a visitor send half a request, which a backend with one worker reads. Whether that worker now waits or is frozen,
 every socket looks the same. The host must yield in one case and must not in the other, and the worker stirs only for a byte, an end or a reset on that very connection. Each of those spoils the transfer.
 
+Nor can the host learn the number of workers, from how many stalled transfers a probe was once answered beside. Behind a proxy, a visitor can stall many on a path that is buffered, and then one on a path that is not.
+That would move the service. The state of the backend's process shows only SIGSTOP, and not a deadlock.
+
 **Test.** `test_health.py::test_a_transfer_that_pauses_is_neither_cut_nor_a_failure`, `BackendUseTest.*` and `BackendUse/WaitingRequest.*`. The first takes over five cases that required such a transfer to be cut.
 All five fail on 0.4.0.

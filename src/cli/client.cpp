@@ -98,7 +98,9 @@ int run_client(const Arguments& arguments) {
   answer_fetches(daemon.control(), client);
   answer_checks(daemon.control(), client);
   answer_address_numbers(daemon.control(), client);
-  AnswerFinisher finisher(daemon.loop(), daemon.control());
+  // One that ends with `run` can finish nothing for it, and a visitor must not keep it running.
+  std::optional<AnswerFinisher> finisher;
+  if (!ends_unused) finisher.emplace(daemon.loop(), daemon.control());
   const Task stop = [&] { daemon.loop().stop(); };
   Timer unused(daemon.loop());
   if (ends_unused) unused.start(kLongestUnused, stop);

@@ -141,8 +141,13 @@ Relay::Options relay_options(const Arguments& arguments) {
 // Keeps one of a relay's addresses at what its name says, as for a home line with dynamic DNS.
 class NameFollower {
  public:
-  NameFollower(Loop& loop, HostName name, Relay& relay, Endpoint address, bool listens)
-      : loop_(loop), name_(std::move(name)), relay_(relay), address_(address), listens_(listens) {
+  NameFollower(Loop& loop, HostName name, Relay& relay, Endpoint address,
+               std::vector<std::uint16_t> ports)
+      : loop_(loop),
+        name_(std::move(name)),
+        relay_(relay),
+        address_(address),
+        ports_(std::move(ports)) {
     wait();
   }
 
@@ -160,7 +165,8 @@ class NameFollower {
         all, [&](const Endpoint& it) { return it.is_v4() != address_.is_v4() || is_wildcard(it); });
     if (all.empty() || std::ranges::count(all, address_) > 0) return;
     try {
-      if (listens_) relay_.move_port(address_, all.front());
+      for (const std::uint16_t port : ports_)
+        relay_.move_port({address_.ip, port}, {all.front().ip, port});
     } catch (const Error& error) {
       if (std::exchange(refused_, all.front()) != all.front())
         log::warning("cannot follow {} yet: {}", name_.host, error.what());
@@ -175,8 +181,8 @@ class NameFollower {
   HostName name_;
   Relay& relay_;
   Endpoint address_;
-  // The name is also one of --listen.
-  bool listens_;
+  // Those at which --listen has the same name.
+  std::vector<std::uint16_t> ports_;
   std::optional<Endpoint> refused_;
   std::optional<NameLookup> lookup_;
   Timer next_{loop_};
@@ -202,9 +208,12 @@ int run_relay(const Arguments& arguments) {
   std::list<NameFollower> followers;
   for (std::size_t i = 0; const Setting& address : addresses_of_relay(arguments)) {
     if (const auto name = address.host_name()) {
-      const bool listens = std::ranges::any_of(
-          arguments.all("listen"), [&](const Setting& it) { return it.text() == address.text(); });
-      followers.emplace_back(daemon.loop(), *name, relay, options.advertise[i], listens);
+      std::vector<std::uint16_t> ports;
+      for (const Setting& listener : arguments.all("listen")) {
+        const auto own = listener.host_name();
+        if (own && own->host == name->host) ports.push_back(own->port);
+      }
+      followers.emplace_back(daemon.loop(), *name, relay, options.advertise[i], std::move(ports));
     }
     ++i;
   }

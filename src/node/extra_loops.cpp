@@ -8,6 +8,8 @@
 namespace lh::node {
 namespace {
 
+constexpr Duration kSweepGap = 1s;
+
 // A private service has lists to keep on disk, and a built-in server belongs to the first loop.
 bool may_spread(const ServiceConfig& config) {
   const auto is_built_in = [](const auto& port) { return port.second.built_in != nullptr; };
@@ -44,13 +46,16 @@ void ExtraLoops::Thread::call(const std::function<void(Node&)>& task) {
 
 ExtraLoops::ExtraLoops(SystemLoop& loop, Host& first, const AccessSettings& access,
                        Host::Options options, std::size_t count)
-    : first_(first), options_(std::move(options)) {
+    : first_(first), options_(std::move(options)), next_sweep_(loop) {
   options_.services.clear();
   loop.share_files_among(count + 1);
   while (threads_.size() < count) threads_.emplace_back(loop, count + 1, access);
   first.on_service_changed = [this](const std::string& name) { follow(name); };
   first.on_barred = [this](const std::string& name) {
-    if (carried_.contains(name)) each([&](Node& node) { node.host()->bar_all(name); });
+    if (!carried_.contains(name)) return;
+    each([&](Node& node) {
+      if (node.host()->find(name) != nullptr) node.host()->bar_all(name);
+    });
   };
   first.origin().on_pins_changed = [this] {
     if (started_) share_pins();
@@ -85,8 +90,12 @@ void ExtraLoops::share_pins() {
 // They begin once the first loop serves, so it alone settles the host's place among other hosts.
 void ExtraLoops::follow(const std::string& name) {
   const Service* service = first_.find(name);
-  if (service == nullptr || service->is_superseded() || !may_spread(first_.config_of(name))) {
+  if (service == nullptr || service->is_superseded() || first_.config_of(name).clients) {
     if (carried_.erase(name) > 0) each([&](Node& node) { node.host()->remove(name); });
+    return;
+  }
+  if (!may_spread(first_.config_of(name))) {
+    if (carried_.contains(name)) wind_down(name);
     return;
   }
   if (draining_ || (!carried_.contains(name) && !service->has_been_reachable())) return;
@@ -94,7 +103,37 @@ void ExtraLoops::follow(const std::string& name) {
   carried_.insert(name);
   ServiceConfig config = first_.config_of(name);
   if (config.precedence == Precedence::kTakeOver) config.precedence = Precedence::kNewcomer;
-  each([&](Node& node) { node.host()->carry(config, service->identity()); });
+  each([&](Node& node) {
+    const Service* held = node.host()->find(name);
+    if (held == nullptr || !held->is_stopping()) node.host()->carry(config, service->identity());
+  });
+}
+
+void ExtraLoops::wind_down(const std::string& name) {
+  each([&](Node& node) {
+    Service* held = node.host()->find(name);
+    if (held != nullptr && !held->is_stopping()) held->drain();
+  });
+  leaving_.insert(name);
+  next_sweep_.start(kSweepGap, [this] { sweep(); });
+}
+
+void ExtraLoops::sweep() {
+  for (const std::string& name : std::exchange(leaving_, {})) {
+    bool has_gone = false;
+    each([&](Node& node) {
+      const Service* held = node.host()->find(name);
+      if (held == nullptr || !held->is_stopping()) return;
+      if (held->has_visitors() || !held->handed_over()) {
+        leaving_.insert(name);
+      } else {
+        has_gone = node.host()->remove(name);
+      }
+    });
+    // It may be shared again by now.
+    if (has_gone) follow(name);
+  }
+  if (!leaving_.empty()) next_sweep_.start(kSweepGap, [this] { sweep(); });
 }
 
 void ExtraLoops::drain(Duration longest, const Task& done) {

@@ -45,6 +45,9 @@ class ExtraLoops {
   void start_hosts();
   void share_pins();
   void follow(const std::string& name);
+  // The service is shared no more. Each of them keeps it until its streams have ended.
+  void wind_down(const std::string& name);
+  void sweep();
 
   Host& first_;
   Host::Options options_;
@@ -52,6 +55,8 @@ class ExtraLoops {
   bool started_ = false;
   bool draining_ = false;
   std::set<std::string> carried_;
+  std::set<std::string> leaving_;
+  Timer next_sweep_;
 };
 
 }  // namespace lh::node

@@ -31,6 +31,9 @@ class Loop : public Scheduler {
   // Whether the machine knows of a listener at that address, which is never told of the question.
   // False says nothing of a backend on another machine, or behind address translation.
   virtual bool seen_listening(const SocketAddress& address) = 0;
+  // How many connections wait to be accepted at that TCP port on loopback, if its program has no
+  // caller who could be keeping it. Otherwise none.
+  virtual std::size_t unattended_callers(const SocketAddress& /*address*/) { return 0; }
   // Whether packets to that address could leave the machine. It sends none.
   virtual bool has_route(const Endpoint& to) const = 0;
   // How many sockets and files the process may have open.

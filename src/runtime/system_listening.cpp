@@ -15,6 +15,7 @@
 #include <bit>
 #include <cstring>
 
+#include "base/file_descriptor.h"
 #include "base/log.h"
 #include "runtime/raw_address.h"
 #include "runtime/system_socket.h"
@@ -24,18 +25,26 @@ namespace {
 
 constexpr unsigned kLoopbackInterface = 1;
 
+struct Question {
+  nlmsghdr header;
+  inet_diag_req_v2 body;
+};
+struct Answer {
+  nlmsghdr header;
+  inet_diag_msg body;
+};
+
+Question question(std::uint8_t family) {
+  return {{.nlmsg_len = sizeof(Question),
+           .nlmsg_type = SOCK_DIAG_BY_FAMILY,
+           .nlmsg_flags = NLM_F_REQUEST},
+          {.sdiag_family = family, .sdiag_protocol = IPPROTO_TCP}};
+}
+
 // The TCP socket at `local` that would get a packet from `remote`.
 std::optional<inet_diag_msg> find_socket(int kernel, const Endpoint& local, const Endpoint& remote,
                                          unsigned device = kLoopbackInterface) {
-  struct {
-    nlmsghdr header;
-    inet_diag_req_v2 body;
-  } request{};
-  request.header.nlmsg_len = sizeof request;
-  request.header.nlmsg_type = SOCK_DIAG_BY_FAMILY;
-  request.header.nlmsg_flags = NLM_F_REQUEST;
-  request.body.sdiag_family = local.is_v4() ? AF_INET : AF_INET6;
-  request.body.sdiag_protocol = IPPROTO_TCP;
+  Question request = question(local.is_v4() ? AF_INET : AF_INET6);
   inet_diag_sockid& id = request.body.id;
   id.idiag_sport = htons(local.port);
   id.idiag_dport = htons(remote.port);
@@ -45,14 +54,17 @@ std::optional<inet_diag_msg> find_socket(int kernel, const Endpoint& local, cons
   std::memcpy(id.idiag_src, ByteSpan(local.ip).last(size).data(), size);
   std::memcpy(id.idiag_dst, ByteSpan(remote.ip).last(size).data(), size);
 
-  struct {
-    nlmsghdr header;
-    inet_diag_msg body;
-  } reply{};
+  Answer reply{};
   const bool answered = send(kernel, &request, sizeof request, 0) > 0 &&
                         recv(kernel, &reply, sizeof reply, MSG_DONTWAIT) == sizeof reply;
   if (!answered || reply.header.nlmsg_type != SOCK_DIAG_BY_FAMILY) return std::nullopt;
   return reply.body;
+}
+
+bool is_own_address(Endpoint address) {
+  address.port = 0;
+  const RawAddress raw(address);
+  return raw.apply(bind, FileDescriptor(socket(raw.family(), SOCK_DGRAM | SOCK_CLOEXEC, 0)).get());
 }
 
 // In our own network namespace.
@@ -60,7 +72,7 @@ std::optional<inet_diag_msg> find_socket(const Endpoint& local, const Endpoint& 
   const int kernel = open_diagnostics();
   auto found = find_socket(kernel, local, remote);
   // One that calls another of this machine's addresses may be bound to that address's device.
-  if (!found && local.ip == remote.ip && !local.is_loopback()) {
+  if (!found && !local.is_loopback() && is_own_address(local)) {
     if (auto* const devices = if_nameindex()) {
       for (const auto* each = devices; !found && each->if_index != 0; each = std::next(each)) {
         found = find_socket(kernel, local, remote, each->if_index);
@@ -74,6 +86,30 @@ std::optional<inet_diag_msg> find_socket(const Endpoint& local, const Endpoint& 
 
 bool has_file(const inet_diag_msg& connection) {
   return connection.idiag_state != TCP_LISTEN && connection.idiag_inode != 0;
+}
+
+// Whether a connection that was accepted at that port can still bring bytes, or has some to send.
+// Also if the kernel does not say.
+bool may_serve_anyone(std::uint8_t family, std::uint16_t port) {
+  Question request = question(family);
+  request.header.nlmsg_flags |= NLM_F_DUMP;
+  request.body.idiag_states = (1U << TCP_ESTABLISHED) | (1U << TCP_FIN_WAIT1) |
+                              (1U << TCP_FIN_WAIT2) | (1U << TCP_CLOSE_WAIT);
+  request.body.id.idiag_sport = htons(port);
+  const FileDescriptor kernel(open_diagnostics());
+  send(kernel.get(), &request, sizeof request, 0);
+  ByteArray<8192> block{};
+  for (ssize_t got = 0; (got = recv(kernel.get(), block.data(), block.size(), MSG_DONTWAIT)) > 0;) {
+    for (ByteSpan rest = ByteSpan(block).first(got); !rest.empty();) {
+      Answer one{};
+      std::memcpy(&one, rest.data(), std::min(sizeof one, rest.size()));
+      if (one.header.nlmsg_type != SOCK_DIAG_BY_FAMILY) return one.header.nlmsg_type != NLMSG_DONE;
+      const bool is_live = one.body.idiag_state != TCP_CLOSE_WAIT || one.body.idiag_wqueue > 0;
+      if (has_file(one.body) && is_live) return true;
+      rest = rest.subspan(std::min<std::size_t>(NLMSG_ALIGN(one.header.nlmsg_len), rest.size()));
+    }
+  }
+  return true;
 }
 
 // The kernel forgets whose a closed socket was as soon as its FIN is acknowledged. This drops every
@@ -192,6 +228,14 @@ std::optional<LocalReader> reader_at(int diagnostics, const Endpoint& local,
   if (!found || found->idiag_state == TCP_LISTEN || found->idiag_timer == kStubsTimer) return {};
   return LocalReader{std::bit_cast<std::uint64_t>(found->id.idiag_cookie), found->idiag_rqueue,
                      has_file(*found)};
+}
+
+std::size_t SystemLoop::unattended_callers(const SocketAddress& address) {
+  const auto* endpoint = std::get_if<Endpoint>(&address);
+  if (endpoint == nullptr || !endpoint->is_loopback()) return 0;
+  const auto listener = find_socket(*endpoint, {});
+  if (!listener || listener->idiag_rqueue == 0) return 0;
+  return may_serve_anyone(listener->idiag_family, endpoint->port) ? 0 : listener->idiag_rqueue;
 }
 
 bool SystemLoop::seen_listening(const SocketAddress& address) {

@@ -33,6 +33,7 @@ class SystemLoop : public Loop, public DiskHold {
   std::unique_ptr<Listener::Port> listen(const SocketAddress& address,
                                          Listener::Accepted accepted) override;
   bool seen_listening(const SocketAddress& address) override;
+  std::size_t unattended_callers(const SocketAddress& address) override;
   bool has_route(const Endpoint& to) const override;
   std::size_t open_file_limit() const override;
   // From now on that is this loop's equal part of the process's limit.

@@ -29,6 +29,7 @@ class BackendUse {
   void note_answer(Time sent);
   // Something that no connection here shows explains its silence.
   void note_occupied() { record_->occupied = scheduler_.now(); }
+  void note_connection() { ++record_->connected; }
   // Brings the record up to date. This asks the kernel, so it is only for a probe that is late.
   void survey();
   const BackendRecord& record() const { return *record_; }

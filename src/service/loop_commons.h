@@ -25,6 +25,8 @@ struct BackendRecord {
   std::atomic<Time> occupied;
   // A WebSocket that carries nothing may have held that worker:
   std::atomic<Time> kept_quiet;
+  // How many visitors it has been given.
+  std::atomic<std::uint64_t> connected;
 
   std::mutex turns_mutex;
   std::list<DialTurn*> turns;

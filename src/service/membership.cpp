@@ -131,6 +131,7 @@ bool Membership::learn(const Instance& entry) {
     sibling.is_own_loop = is_own_loop(entry.id);
     note_host(entry.id);
     std::erase_if(dropped_runs_, [&](const Instance& run) { return run.id == entry.id; });
+    if (siblings_.size() >= kMostInstances) doubt_earlier_runs();
   }
   if (added || entry.version > sibling.version) {
     sibling.version = entry.version;
@@ -148,6 +149,16 @@ bool Membership::learn(const Instance& entry) {
   // If it is alive, it must hear of that to renew its entry.
   if (entry.expires) sibling.asked = 0;
   return true;
+}
+
+// Those that have died would keep live instances out of a full descriptor until their next check.
+void Membership::doubt_earlier_runs() {
+  for (auto& [id, sibling] : siblings_) {
+    const auto is_later = [&run = sibling](const Sibling& it) {
+      return it.entry.id.host == run.entry.id.host && it.met > run.met;
+    };
+    if (any_of(siblings_, is_later)) sibling.asked = 0;
+  }
 }
 
 bool Membership::merge(const DescriptorContents& shown) {

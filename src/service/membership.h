@@ -162,6 +162,7 @@ class Membership {
   std::size_t others_above(std::int64_t rank) const;
   void join_shared_rank();
   bool learn(const Instance& entry);
+  void doubt_earlier_runs();
   bool review_record();
   ClientRecord::Source source_of(const DescriptorContents& shown) const;
   void review_grants();

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "service/deaf_listener.h"
 #include "service/health_probe.h"
 
 namespace lh {
@@ -59,7 +60,6 @@ class PortHealth::Server {
 
   // Of a backend that the kernel cannot see, each port knows only what its own dials have found.
   void look() {
-    next_look_.start_deferrable(kLookGap, [this] { look(); });
     const auto is_up = [](PortHealth* it) {
       return it->backend_->was_up() || it->backend_->is_up();
     };
@@ -67,15 +67,28 @@ class PortHealth::Server {
     for (PortHealth* port : ports) port->follow_address();
     const bool now = !up && missed_;
     missed_ = !up;
-    if (std::exchange(down, now) == now) return;
+    const bool had_hung = deaf.has_hung();
+    look_at_backlog(*ports.front());
+    const Task again = [this] { look(); };
+    deaf.is_suspect() ? next_look_.start(kLookGap, again)
+                      : next_look_.start_deferrable(kLookGap, again);
+    if (std::exchange(down, now) == now && deaf.has_hung() == had_hung) return;
     for (PortHealth* port : ports) port->on_change();
   }
 
   std::list<PortHealth*> ports;
   // Nothing before the first look.
   std::optional<bool> down;
+  DeafListener deaf;
 
  private:
+  void look_at_backlog(const PortHealth& port) {
+    Loop& loop = port.loop_;
+    if (!deaf.is_due(loop.now())) return;
+    const std::uint64_t connected = port.visitors_->use.record().connected;
+    deaf.note(loop.now(), loop.unattended_callers(port.address_), connected);
+  }
+
   Servers& servers_;
   std::string name_;
   bool missed_ = true;
@@ -142,6 +155,7 @@ void PortHealth::take_word(const std::vector<std::string>& passed) {
 std::optional<std::string> PortHealth::ailment() const {
   if (server_->down.value_or(false)) return "is down";
   if (probe_ && probe_->failure()) return "fails its health check: it " + *probe_->failure();
+  if (!probe_ && server_->deaf.has_hung()) return "has accepted no connection for a minute";
   return std::nullopt;
 }
 
@@ -155,6 +169,7 @@ bool PortHealth::is_known() const {
 
 std::unique_ptr<Pipe> PortHealth::follow(std::unique_ptr<Pipe> pipe, std::size_t preamble) {
   follow_address();
+  visitors_->use.note_connection();
   if (visitors_->probes == 0) return pipe;
   return BackendUse::follow({visitors_, &visitors_->use}, std::move(pipe), preamble);
 }

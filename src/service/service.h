@@ -114,6 +114,7 @@ class Service {
   // Leaves for good: it tells the other instances, takes no new streams, and keeps its points so
   // that those it has can resume.
   void drain();
+  bool is_stopping() const { return stopping_; }
   // After `drain`: another instance serves, or none will, or it has waited long enough.
   bool handed_over() const;
   void abort() { sessions_.abort(); }

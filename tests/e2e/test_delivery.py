@@ -238,9 +238,9 @@ def status_as_minutes_pass(process, clock):
     pytest.fail("a visitor who reads nothing holds `run` for ever")
 
 
-@pytest.mark.parametrize("reads", [True, False])
-def test_a_published_server_may_answer_and_end(lab, network, tmp_path, reads):
-    client = lab.client(network)
+@pytest.mark.parametrize("reads, flags", [(True, []), (False, []), (False, ["--until-unused"])])
+def test_a_published_server_may_answer_and_end(lab, network, tmp_path, reads, flags):
+    client = lab.client(network, *flags)
     port, clock = lab.port(), tmp_path / "clock"
     words = ["--publish", f"7=127.0.0.1:{port}", "--", "env", "-i", "/usr/bin/python3", "-uc"]
     process = command(lab, client, "run", *words, ANSWER_AND_END, env=os.environ | jumping(clock))
@@ -252,7 +252,8 @@ def test_a_published_server_may_answer_and_end(lab, network, tmp_path, reads):
         assert len(read_all(stream)) == 1_000_000
         assert process.wait(PATIENCE) == 0
         return
-    client.stop()
+    if not flags:
+        client.stop()
     assert status_as_minutes_pass(process, clock) == 1
     assert b"not all that it sent" in process.stderr.read()
     with pytest.raises(ConnectionResetError):

@@ -261,12 +261,13 @@ def test_a_socket_that_is_bound_to_the_loopback_device_keeps_its_user(lab, netwo
 
 
 @needs_root
-def test_a_socket_that_is_bound_to_another_device_keeps_its_user(lab):
+@pytest.mark.parametrize("proxy", ["11.1.0.1:1080", "11.1.0.5:1080"])
+def test_a_socket_that_is_bound_to_another_device_keeps_its_user(lab, proxy):
     internet = Internet(lab)
     internet.machine()
+    internet.router.shell("ip address add 11.1.0.5/24 dev to1")
     lab.enter_context(internet.router.entered())
     network = lab.network(relays=12, authorities=1)
-    proxy = "11.1.0.1:1080"
     client = lab.daemon("client", "--network", network.file, "--socks", proxy, "--http=off")
     eventually(lambda: "ready" in client.lines(), "the client to be ready")
     page = b"HTTP/1.0 200 OK\r\n\r\nsecret"

@@ -56,6 +56,28 @@ def test_streams_on_every_loop_outlast_a_reload_and_a_drain(lab, network, client
     assert host.wait() == 0
 
 
+def test_streams_on_every_loop_outlast_a_reload_that_unshares(lab, network, client):
+    config, port = lab.folder("config") / "host.toml", f'ports.80 = "{lab.backend(echo).target}"'
+
+    def share(value):
+        config.write_text(f'[[service]]\nname = "site"\n{port}\nshared = {value}\n')
+
+    share("true")
+    host = lab.host(network, {}, "--config", config, *LOOPS)
+    address = host.address_of("site")
+    all_serve(host)
+    streams = many_streams(lab, client, address)
+    for value in "false", "true":
+        share(value)
+        assert host.ask("reload") == {"reloaded": True}
+        eventually(lambda: serving(host) == 1)
+        with client.connect(address, user=value) as later:
+            assert all(echoes(stream) for stream in [*streams, later])
+    for stream in streams:
+        stream.close()
+    all_serve(host)
+
+
 def test_no_loop_serves_strangers_once_a_reload_has_made_the_service_private(lab, network, client):
     host = lab.host_many(network, {"site": {80: lab.backend(echo)}}, *LOOPS)
     address, config = host.address_of("site"), host.state.parent / "host.toml"

@@ -6,7 +6,7 @@ import socket
 import time
 from urllib.request import urlopen
 
-from harness import echo, eventually, known_issue, promised, run
+from harness import echo, eventually, run
 from prometheus_client.parser import text_string_to_metric_families
 
 
@@ -44,7 +44,6 @@ def test_a_relay_listens_where_its_name_has_moved(lab):
         socket.create_connection((address, port)).close()
 
 
-@known_issue
 def test_a_relay_that_advertises_another_port_listens_where_its_name_has_moved(lab):
     network, port = lab.network(relays=12, authorities=1), lab.port(2)
     hosts, own_hosts = home_name(lab)
@@ -54,7 +53,7 @@ def test_a_relay_that_advertises_another_port_listens_where_its_name_has_moved(l
     socket.create_connection(("127.0.0.2", port)).close()
     hosts.write_text("127.0.0.3 home.test\n")
     logs(relay, "has moved to 127.0.0.3")
-    with socket.socket() as caller, promised():
+    with socket.socket() as caller:
         assert caller.connect_ex(("127.0.0.3", port)) == 0
 
 

@@ -10,6 +10,7 @@
 
 #include "runtime/system_loop.h"
 #include "service/alias.h"
+#include "service/deaf_listener.h"
 #include "support/temp_folder.h"
 
 namespace lh {
@@ -142,6 +143,22 @@ TEST_F(BackendTest, OneThatStopsAcceptingIsBackedUpAndItsDeadSocketIsDown) {
   while (!dials.empty()) run_for(10ms);
   EXPECT_FALSE(backend->backed_up());
   EXPECT_FALSE(backend->is_up());
+}
+
+TEST(DeafListener, OnlyABacklogThatNobodyTakesFromHasHung) {
+  DeafListener frozen;
+  DeafListener flooded;
+  DeafListener unvisited;
+  for (std::uint64_t look = 0; look <= 12; ++look) {
+    EXPECT_FALSE(frozen.has_hung());
+    frozen.note({}, 1 + look, 7 + look);
+    flooded.note({}, 128, 1000 + look);
+    unvisited.note({}, 0, 7);
+  }
+  EXPECT_TRUE(frozen.has_hung());
+  EXPECT_FALSE(flooded.has_hung() || unvisited.has_hung());
+  frozen.note({}, 12, 19);
+  EXPECT_FALSE(frozen.has_hung());
 }
 
 TEST(Alias, NoTwoSessionsShareASourceEvenInItsLast22Bits) {

@@ -28,6 +28,15 @@ TEST_F(MembershipTest, ADrainingRunThatAFullDescriptorLeavesOutIsNotTakenForDead
   EXPECT_FALSE(has_restarted(descriptor, old.self().id));
 }
 
+TEST_F(MembershipTest, ACrashedRunKeepsNoWellHostOutOfAFullDescriptor) {
+  while (all.size() < kMostInstances) start(kShared);
+  silent.insert(&all.back());
+  start(kShared, all.back().self().id.host);
+  for (const Membership& one : all) {
+    EXPECT_TRUE(silent.contains(&one) || find_instance(one.contents(), one.self().id) != nullptr);
+  }
+}
+
 TEST_F(MembershipTest, AReplacementTakesThePlaceOfItsLastRun) {
   ServiceConfig replacing = kPlain;
   replacing.replaces = true;
