@@ -6,7 +6,9 @@
 
 **Cause.** The host wrote the list from memory over a file that had changed.
 
-**Fix.** Each write first reads the file that it replaces. The lines that an edit has deleted or added are then applied, as a reload would.
+**Fix.** Each write first reads the file that it replaces. An edit is then adopted, as by a reload that came just before the command.
+
+**What failed.** At first its lines became revocations and grants, one by one. A model tester showed that a new name then revoked its key, and that `revoke` admitted a name's new key: `test_a_command_counts_as_later_than_an_edit`.
 
 **Left.** A crash between that write and the next loses the edit. A file that a reload would refuse is replaced, with a warning.
 

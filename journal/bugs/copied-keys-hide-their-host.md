@@ -9,6 +9,8 @@ If the first host returns after the spare's descriptor has expired too, it serve
 
 **Fix.** A host writes its own number there too. `--forget-silent` names the hosts that it gives up.
 
+**What failed.** Those numbers depend on the address, so a model tester's host waited for itself after it got another. The record now knows whose they are: `test_a_host_with_a_new_address_does_not_wait_for_itself`.
+
 **Cost.** Each restore needs `--forget-silent` once.
 
 **Left.** Hosts whose keys were copied before either served privately, and which have never met, have no way to know of each other.

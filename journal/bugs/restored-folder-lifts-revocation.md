@@ -8,4 +8,6 @@
 
 **Fix.** When a host first reads its record, its setting lifts only revocations that are in it. Any that a `revoke` confirmed is there, unless the record is old. For any other the host shuts the key out, and says so in `status`.
 
+**Cost.** A model tester met that on a host which had only been off. It is a known issue, and the lesser fault.
+
 **Test.** `test_an_old_record_does_not_make_the_setting_lift_a_revocation`, which failed without the fix.

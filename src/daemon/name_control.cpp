@@ -99,7 +99,7 @@ void answer_names(ControlServer& control, Client& client, NameStore& store, List
   client.set_names({std::bind_front(&NameStore::resolve, &store),
                     std::bind_front(wait_for_list, std::ref(client.origin()), std::ref(lists))});
   client.on_sleep = [&] { lists.end_all_waits(); };
-  client.origin().on_returned = [&] { lists.doubt_checks(); };
+  client.origin().on_returned = [&] { lists.restart_checks(); };
   const auto on_resolve = [](const ServiceKey& service, const Json& /*request*/,
                              const Reply& reply) {
     reply.send({{"address", format_address(service)}});

@@ -13,6 +13,7 @@ using Kind = NameStore::Kind;
 constexpr int kRetrySooner = 32;
 // While visits may be waiting for a list, and no try leaves the client.
 constexpr Duration kGapWhileCutOff = 1s;
+constexpr int kMostRestarts = 3;
 
 ListFailure unfollowed() { return {"failed", "the list is no longer followed"}; }
 
@@ -84,8 +85,15 @@ void ListFollower::end_all_waits() {
   for (const auto& [label, waiting] : unchecked_) end_waits(label, false);
 }
 
-void ListFollower::doubt_checks() {
-  for (Fetch& fetch : fetches_) fetch.is_doubted = is_unchecked(fetch.label);
+void ListFollower::restart_checks() {
+  for (Fetch& fetch : fetches_) fetch.must_restart = is_unchecked(fetch.label);
+  restart_.start(0s, [this] {
+    for (auto fetch = fetches_.begin(); fetch != fetches_.end(); ++fetch) {
+      if (!fetch->must_restart || ++fetch->restarts > kMostRestarts) continue;
+      fetch->must_restart = false;
+      download(fetch);
+    }
+  });
 }
 
 void ListFollower::end_waits(const std::string& label, bool is_checked) {
@@ -109,11 +117,8 @@ ListFollower::Fetch& ListFollower::start(const std::string& label, const Service
 
 void ListFollower::download(std::list<Fetch>::iterator fetch) {
   fetch->download = download_(fetch->publisher, [this, fetch](auto result) {
-    auto* failure = std::get_if<ListFailure>(&result);
-    if (failure != nullptr && std::exchange(fetch->is_doubted, false)) {
-      if (!std::exchange(fetch->is_repeat, true)) return download(fetch);
-      failure->is_cut_off = true;
-    }
+    if (auto* failure = std::get_if<ListFailure>(&result))
+      failure->is_cut_off |= fetch->must_restart;
     const Fetch ended = std::move(*fetch);
     fetches_.erase(fetch);
     finish(ended, result);

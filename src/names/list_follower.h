@@ -44,8 +44,9 @@ class ListFollower {
   void after_next_try(const std::string& label, Task done);
   // Calls every such `done` now.
   void end_all_waits();
-  // The client was away, so the failure of a try that is under way proves nothing. It is repeated.
-  void doubt_checks();
+  // The client was away, so tries of such lists that are under way prove nothing. They begin again
+  // a few times, and then go on, lest none ever ends.
+  void restart_checks();
 
   // Of that list's last fetch.
   std::optional<ListFailure> failure(const std::string& label) const;
@@ -60,8 +61,8 @@ class ListFollower {
     std::shared_ptr<void> download;
     // Another has stored a list meanwhile, so an older one is no sign of a rollback.
     bool overtaken = false;
-    bool is_doubted = false;
-    bool is_repeat = false;
+    bool must_restart = false;
+    int restarts = 0;
     std::shared_ptr<bool> called_off = std::make_shared<bool>();
   };
   struct Schedule {
@@ -90,6 +91,7 @@ class ListFollower {
   std::map<std::string, Schedule> schedules_;
   std::map<std::string, std::vector<Task>> unchecked_;
   std::list<Fetch> fetches_;
+  Timer restart_{scheduler_};
 };
 
 }  // namespace lh

@@ -52,8 +52,9 @@ void ClientKeeper::configure(StoredService& found, bool on_trial) {
       hosts_file_->held = digest_of(stored_form(found.hosts));
     }
     record_->restore(std::move(found.decisions), found.revoked);
-    record_->restore(found.hosts);
   }
+  record_->set_service(found.identity->key());
+  if (restores) record_->restore(found.hosts);
   if (has_list && !state_.empty() && !named.is_edited) take_list_for_copy();
   record_->set_generation(found.identity->terms().generation, now_());
   if (restores && !state_.empty()) record_->drop_doubted_except(found.revoked);
@@ -75,24 +76,19 @@ void ClientKeeper::take_list_for_copy() {
       service_, missing.size());
 }
 
-void ClientKeeper::take_edit(const GuestList& deleted, const GuestList& added) {
-  for (const auto& [client, key] : deleted) guests_.revoke(client, [](const auto& /*failure*/) {});
-  for (const auto& [client, key] : added) {
-    try {
-      check_room_for(client, key);
-      guests_.allow(client, key, [this](const auto& /*failure*/) { review(); });
-    } catch (const UsageError& error) {
-      log::warning("service '{}': the line of '{}' is dropped: {}", service_, client, error.what());
-    }
+void ClientKeeper::take_edit(GuestFile edit) {
+  try {
+    GuestList most = guests_.wanted();
+    for (const auto& [client, key] : edit.guests) most[client] = key;
+    check_client_count(service_, setting_, most);
+  } catch (const UsageError& error) {
+    log::warning("{}, so the lines that were added to its list are dropped", error.what());
+    std::erase_if(edit.guests, [this](const auto& guest) {
+      return std::ranges::count(guests_.allowed(), guest) == 0;
+    });
   }
+  guests_.adopt(edit);
   review();
-}
-
-void ClientKeeper::check_room_for(const std::string& client, const DhPublic& key) const {
-  if (key == universal_reader().public_key()) throw UsageError("everybody has that key");
-  GuestList most = guests_.wanted();
-  most[client] = key;
-  check_client_count(service_, setting_, most);
 }
 
 void ClientKeeper::take_place() {
@@ -129,7 +125,7 @@ void ClientKeeper::store() {
   // First, or a crash could leave a thief's words to be read as if they came under later keys.
   revoked_file_->keep(stored_form(record_->revocations().all()));
   const ClientDecisions decisions = record_->decisions();
-  StoredHosts hosts{decisions.hosts, decisions.own};
+  StoredHosts hosts{decisions.service, decisions.hosts, decisions.own};
   std::erase_if(hosts.own, [](const auto& word) { return word.stamp % 2 == 1; });
   hosts_file_->keep(stored_form(hosts));
   record_file_->keep(stored_form(decisions));
@@ -149,11 +145,14 @@ void ClientKeeper::when_stored(const DiskDone& done) {
 }
 
 void ClientKeeper::allow(const std::string& client, const DhPublic& key, const DiskDone& done) {
+  if (key == universal_reader().public_key()) throw UsageError("everybody has that key");
   if (record_->mode() != ClientRecord::Mode::kListed) {
     throw UsageError(
         fmt::format("service '{}' is open to all; set private = true first", service_));
   }
-  check_room_for(client, key);
+  GuestList most = guests_.wanted();
+  most[client] = key;
+  check_client_count(service_, setting_, most);
   const DiskDone stored = [done](const std::optional<std::string>& failure) {
     if (!failure) return done(std::nullopt);
     done(fmt::format("{}: {}; the client is allowed now, but may not be after a restart",

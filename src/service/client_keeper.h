@@ -47,8 +47,7 @@ class ClientKeeper {
   };
 
   void take_list_for_copy();
-  void take_edit(const GuestList& deleted, const GuestList& added);
-  void check_room_for(const std::string& client, const DhPublic& key) const;
+  void take_edit(GuestFile edit);
   void follow_lists();
   void store();
   void when_stored(const DiskDone& done);

@@ -81,7 +81,15 @@ void ClientRecord::restore(ClientDecisions stored, const Revocations::List& copi
   ++version_;
 }
 
+void ClientRecord::set_service(const ServiceKey& service) {
+  const Digest digest = hash("service of hosts", {service.bytes});
+  if (std::exchange(kept_.service, digest) == digest) return;
+  kept_.hosts.clear();
+  ++version_;
+}
+
 void ClientRecord::restore(const StoredHosts& copied) {
+  if (copied.service != kept_.service) return;
   for (const std::uint32_t host : copied.hosts) note_host(host);
   version_ += own_.merge(copied.own) ? 1 : 0;
 }

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "crypto/key_generation.h"
+#include "crypto/signing.h"
 #include "service/revocations.h"
 
 namespace lh {
@@ -47,23 +48,25 @@ struct ClientDecisions {
   std::optional<KeyGeneration> generation;
   // Other hosts' revocations up to this stamp came under earlier keys, and so may be a thief's.
   std::uint32_t doubted_until = 0;
-  // This host, and all that it has ever met.
+  // This host, and all that it has ever met. Under another address they have other numbers.
+  Digest service;
   Hosts hosts;
   // The runs that the operator has given up, which a descriptor may still list. Oldest first.
   std::vector<InstanceId> given_up;
   std::vector<Unfinished> unfinished;
-  LH_FIELDS(setting, named, struck, grants, revocations, own, generation, doubted_until, hosts,
-            given_up, unfinished)
+  LH_FIELDS(setting, named, struck, grants, revocations, own, generation, doubted_until, service,
+            hosts, given_up, unfinished)
 };
 
 // What a backup or a new host needs of those.
 struct StoredHosts {
   static constexpr std::string_view kFormat = "hosts 1";
 
+  Digest service;
   Hosts hosts;
   // The revocations that were lifted here, which later keys must not bring back.
   Revocations::List own;
-  LH_FIELDS(hosts, own)
+  LH_FIELDS(service, hosts, own)
 };
 
 // Decides whom one host admits to one service. It has no clock, disk or network: ClientKeeper gives
@@ -86,6 +89,7 @@ class ClientRecord {
   void set_mode(const Readers& clients);
   // `copied` is from NAME.revoked, which a backup or another host may have supplied.
   void restore(ClientDecisions stored, const Revocations::List& copied);
+  void set_service(const ServiceKey& service);
   void restore(const StoredHosts& copied);
   // A thief may have had the earlier keys, so under later ones other hosts' revocations are
   // stamped no later than now, and an `allow` outranks them.

@@ -32,12 +32,15 @@ GuestList Guests::wanted() const {
 }
 
 void Guests::adopt(const GuestFile& read) {
-  allowed_ = read.guests;
+  const GuestList before = std::exchange(allowed_, read.guests);
   edit_ = read.is_edited ? std::optional(read.guests) : std::nullopt;
   if (settled()) return;
   std::erase_if(allowed_, [this](const auto& guest) {
     return joining_.contains(guest.first) || leaving_.contains(guest.first);
   });
+  for (const auto& guest : before) {
+    if (joining_.contains(guest.first)) allowed_.insert(guest);
+  }
   save([](const auto& /*failure*/) {});
 }
 
@@ -49,17 +52,16 @@ void Guests::allow(const std::string& client, const DhPublic& key, const DiskDon
                                    held == key ? "that key" : "another key"));
     }
   }
-  if (allowed_.contains(client)) {
-    return scheduler_.defer(lifetime_.guard([=, this] {
-      done(allowed_.contains(client) ? std::nullopt : std::optional<std::string>(kOvertaken));
-    }));
-  }
+  // Even one that is allowed already, since an edit may have deleted it from the file.
   joining_[client] = key;
   save([=, this](const auto& failure) {
     const auto is_in = [&](const GuestList& list) {
       return list.contains(client) && list.at(client) == key;
     };
-    if (is_in(allowed_)) return done(std::nullopt);
+    if (is_in(allowed_)) {
+      joining_.erase(client);
+      return done(std::nullopt);
+    }
     if (!is_in(joining_)) return done(failure.value_or(std::string(kOvertaken)));
     if (failure) return give_up(client, *failure, done);
     allowed_.insert(joining_.extract(client));
@@ -115,11 +117,7 @@ void Guests::look_for_edit(const Path& file) {
   const DiskDone compare = [this, found](const std::optional<std::string>& failure) {
     if (failure) log::warning("a list that cannot be read is being replaced: {}", *failure);
     if (!found->is_edited || std::exchange(edit_, found->guests) == found->guests) return;
-    const auto less = [](GuestList list, const GuestList& other) {
-      std::erase_if(list, [&](const auto& guest) { return std::ranges::count(other, guest) > 0; });
-      return list;
-    };
-    on_edit(less(allowed_, found->guests), less(less(found->guests, wanted()), leaving_));
+    on_edit(*found);
   };
   run_on_disk(
       scheduler_, [file, found] { *found = load_guests(file).value_or(GuestFile()); },

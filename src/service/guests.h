@@ -35,8 +35,8 @@ class Guests {
   // and never calls `done`.
   std::optional<DhPublic> revoke(const std::string& client, const DiskDone& done);
 
-  // A write has replaced an edit that no reload had read: the lines deleted, and those added.
-  Callback<const GuestList&, const GuestList&> on_edit;
+  // A write has replaced an edit that no reload had read, and which is yet to be adopted.
+  Callback<const GuestFile&> on_edit;
 
  private:
   void look_for_edit(const Path& file);

@@ -384,3 +384,36 @@ def test_a_host_does_not_wait_for_loops_that_another_once_had(site, client):
     revoke = change(host, "revoke", "alice", status=None)
     with promised():
         assert revoke.returncode == 0
+
+
+@pytest.mark.parametrize(
+    "line, command, left",
+    [
+        ('alice = "{other}"', "revoke alice", ["zoe"]),
+        ('alicia = "{alice}"', "allow bob {other}", ["alicia", "bob", "zoe"]),
+        ("# nobody", "allow alice {alice}", ["alice", "zoe"]),
+    ],
+    ids=["new key", "new name", "deleted"],
+)
+def test_a_command_counts_as_later_than_an_edit(lab, site, line, command, left):
+    host = site.start("a", "--private")
+    assert host.address
+    keys = {name: key_of(site, lab.folder(name)) for name in ("alice", "other", "zoe")}
+    change(host, "allow", "alice", keys["alice"])
+    (host.state / "keys/default.clients").write_text(line.format(**keys) + "\n")
+    change(host, *command.format(**keys).split())
+    change(host, "allow", "zoe", keys["zoe"])
+    run("reload", "--state", host.state)
+    assert service_of(host)["clients"] == left
+
+
+def test_a_host_with_a_new_address_does_not_wait_for_itself(lab, network, site, client):
+    host, other = site.start("a", "--private"), Replicas(lab, network)
+    assert host.address
+    host.stop()
+    (host.state / "keys/default.key").unlink()
+    shutil.copy(other.supersede(), host.state / "keys")
+    (host.state / "addresses/default").unlink(missing_ok=True)
+    start_again(host)
+    change(host, "allow", "alice", key_of(other, client.state))
+    change(host, "revoke", "alice")

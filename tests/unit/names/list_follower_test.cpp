@@ -91,23 +91,6 @@ TEST(ListFollower, AStoredListStaysUncheckedUntilATryHasLeftTheClient) {
   EXPECT_EQ(reader.fetches.size(), tries);
 }
 
-TEST(ListFollower, ATryThatFailsAfterAChangeOfNetworkIsRepeated) {
-  Reader reader;
-  ASSERT_EQ(reader.follow(), "ok");
-  reader.takes = 8s;
-  reader.answer = ListFailure{"timeout"};
-  reader.start();
-  bool is_told = false;
-  reader.lists->after_next_try("paper", [&] { is_told = true; });
-  reader.lists->doubt_checks();
-  reader.scheduler.advance(9s);
-  EXPECT_FALSE(is_told);
-  reader.lists->doubt_checks();
-  reader.scheduler.advance(9s);
-  EXPECT_TRUE(is_told);
-  EXPECT_TRUE(reader.lists->is_unchecked("paper"));
-}
-
 TEST(ListFollower, ChangesOfNetworkKeepNoNameWaiting) {
   Reader reader;
   ASSERT_EQ(reader.follow(), "ok");
@@ -117,7 +100,7 @@ TEST(ListFollower, ChangesOfNetworkKeepNoNameWaiting) {
   reader.lists->after_next_try("paper", [&] { is_told = true; });
   for (int change = 0; change < 20; ++change) {
     reader.scheduler.advance(5s);
-    reader.lists->doubt_checks();
+    reader.lists->restart_checks();
   }
   EXPECT_TRUE(is_told);
 }

@@ -1,5 +1,6 @@
 #include "service/client_record.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "directory/any_key.h"
@@ -110,6 +111,15 @@ TEST(ClientRecord, ARevocationFromASlowClockOutranksAnEarlierAllowOnceTheTimeIsK
   slow.correct_start(kNow);
   other.merge(slow.revocations().all());
   EXPECT_EQ(other.admitted(), ClientKeys());
+}
+
+// A known issue: the promise is expected to fail.
+TEST(ClientRecord, AKeyThatIsNewInTheSettingAtAStartCanStayRevoked) {
+  ClientRecord record = naming({});
+  record.follow({kAlice}, {}, kNow);
+  record.doubt_new_grants();
+  record.merge({Revocations().next_word(kAlice, true, 1000)});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(record.admitted(), ClientKeys{kAlice}), "admitted");
 }
 
 TEST(ClientRecord, TheSettingThatRelease040StoredStillCounts) {
