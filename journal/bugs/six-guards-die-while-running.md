@@ -12,10 +12,11 @@
 **Later.** A running client now [asks other relays](../roster-search.md) in seconds. A host's wait is what keeps its address from being linked to its services, so it stays on purpose.
 `status` names `rejoin`, with which its operator ends it without a restart.
 
-**Fixed in 0.4.1, for a host that was off.** After 12 hours off or more, the wait is 10 to 20 minutes. And after any wait, the first four outsiders are asked 30 s apart, where they took 30 to 60 minutes.
-They are the same three relays and an authority. This was first rejected, since NTP can forge time off. But that did not ask what the wait gives in each case:
+**Shortened in 0.4.1.** After the wait, the first four outsiders are asked 30 s apart, where they took 30 to 60 minutes. They are the same three relays and an authority.
 
-| The guards | With the long wait | Now |
+**Built, and taken out.** In b7dc1e84, a host that had been off for 12 hours waited only 10 to 20 minutes. Whoever sets its clock by NTP could forge that, against the promise of 2 hours. It would have changed this:
+
+| The guards | With the long wait | With the short one |
 |---|---|---|
 | Have left | An outsider sees the address, the roster's height, and the service's return | The same outsider sees the same, sooner |
 | Are blocked on the line of a running host | An outsider is asked after 2 hours | The same, whatever the clock and however often it restarts, since a wait that has begun is stored |
@@ -23,9 +24,8 @@ They are the same three relays and an authority. This was first rejected, since 
 | Are out of reach, since its own line is not up yet | Nobody is asked for 2 hours | Nobody for 10 minutes. Then an outsider sees the address if the line returns within 1.5 s of a turn: about 0.2% of the rest of those 2 hours (calculated) |
 
 With 36 real relays whose clocks had all moved on by two days, a host served again 690 s after its start (one run).
-No guard moves for it: that still takes the roster's word. A clock that was already wrong when the host stopped counts for nothing, since the stored offset is taken off.
 
-**What is left.** A running host, one that slept, and one that was stopped during an outage wait as before. Their guards' death looks just like a block, so any shorter wait is the attacker's too.
+**What is left.** Every host waits as before. Its guards' death looks just like a block, so any shorter wait is the attacker's too.
 
 **Weighed on paper,** and not built:
 
@@ -36,5 +36,4 @@ No guard moves for it: that still takes the roster's word. A clock that was alre
 | Go down all 32 outsiders, as a client does | Relays that stay for days are few, and an attacker's do. With 5% of the weight, it would be the one to answer in over a third of two-day absences |
 | Keep more guards in reserve | Twelve would make two days' chance 35%, and double the relays that may learn the address |
 
-**Test.** These fail without the fix: `SeclusionTest.AHostThatWasOffForDaysAsksThreeRelaysAndAnAuthorityWithinMinutes` and `test_a_host_whose_guards_left_in_two_days_off_is_back_by_itself`.
-`SeclusionTest.NeitherAShorterAbsenceNorAClockSetForwardInAnOutageShortensTheWait` holds the limit. Expected to fail: `test_a_running_host_outlasts_the_death_of_all_its_guards`. Also `test_without_pins.py::test_rejoin_brings_back_a_host_whose_guards_have_all_died` and `::test_a_running_client_outlasts_the_death_of_all_its_guards`.
+**Test.** `SeclusionTest.AfterItsWaitAHostAsksThreeRelaysAndAnAuthorityWithinMinutes`. Expected to fail: `test_a_running_host_outlasts_the_death_of_all_its_guards`. Also `test_without_pins.py::test_rejoin_brings_back_a_host_whose_guards_have_all_died` and `::test_a_running_client_outlasts_the_death_of_all_its_guards`.

@@ -24,8 +24,6 @@ constexpr Duration kBeforeLastResort = 3min;
 constexpr std::size_t kTurnsForEachLastResort = 4;
 // Between a host's first turns: time for an outsider's answer, and for the entry that confirms it.
 constexpr Duration kHostsFirstGap = 30s;
-// After this, one host in a hundred has no guard left.
-constexpr Duration kLongAbsence = 12h;
 constexpr int kMostUnconfirmedAnswers = 3;
 // An outsider whose time is further behind is not the one to ask again.
 constexpr Duration kMostBehindWallClock = 1min;
@@ -52,19 +50,12 @@ void RosterSearch::begin_after(Duration span) {
   wait(span);
 }
 
-// Whoever blocks the guards of a running host cannot bring this about, even with its clock: the
-// wait has then begun, and outlasts a restart.
-bool RosterSearch::is_back_from_long_absence() const {
-  return is_starting_ && !options_.seclusion_file.empty() && view_.time_off() >= kLongAbsence;
-}
-
 void RosterSearch::begin_after_seclusion() {
-  is_back_from_long_absence() ? seclusion_.set_failing_briefly() : seclusion_.set_failing(true);
+  seclusion_.set_failing(true);
   begin_after(is_secluded() ? seclusion_.left().value() : kFirstGap);
 }
 
 void RosterSearch::end() {
-  is_starting_ = false;
   drop_all();
   seclusion_.set_failing(false);
   skip_until_ = Time::min();

@@ -47,7 +47,6 @@ class RosterSearch {
   enum class Stage : std::uint8_t { kIdle, kWaiting, kTryingGuards, kHeadStart, kBetweenTurns };
 
   bool is_secluded() const { return seclusion_.left() && scheduler_.now() >= skip_until_; }
-  bool is_back_from_long_absence() const;
   bool is_linked_to_guard() const;
   void wait(Duration span);
   void try_guards();
@@ -84,8 +83,6 @@ class RosterSearch {
   // How many rosters have come in this outage, and brought no guard that answers.
   int finds_ = 0;
   bool answered_ = false;
-  // No guard has answered since the start.
-  bool is_starting_ = true;
   Timer stage_end_{scheduler_};
 };
 

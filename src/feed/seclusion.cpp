@@ -47,11 +47,6 @@ void Seclusion::set_failing(bool failing) {
   if (!timer_.running()) count();
 }
 
-void Seclusion::set_failing_briefly() {
-  if (!left_) left_ = draw_gap();
-  set_failing(true);
-}
-
 Duration Seclusion::draw_gap() { return random_.between(least_, 2 * least_) / kGapsInWait; }
 
 void Seclusion::count() {

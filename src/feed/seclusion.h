@@ -15,8 +15,6 @@ class Seclusion {
 
   // The wait runs while this is true, and is forgotten when it is false.
   void set_failing(bool failing);
-  // As set_failing(true), but a wait that begins now lasts only one gap.
-  void set_failing_briefly();
   // For the waits that begin from now on.
   void set_least(Duration least) { least_ = least; }
 

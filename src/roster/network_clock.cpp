@@ -74,10 +74,6 @@ bool NetworkClock::in_doubt() const {
          (offset_known_ && now() - std::max(wall(), wall() + offset_) > kRecent);
 }
 
-Duration NetworkClock::time_off() const {
-  return offset_known_ ? std::min(wall(), wall() + offset_) - now() : 0ms;
-}
-
 std::vector<WallTime> NetworkClock::guesses() const {
   std::vector<WallTime> times;
   if (confirmed()) return times;

@@ -40,9 +40,6 @@ class NetworkClock {
   bool in_doubt() const;
   // While unconfirmed: the times later than `now` that the wall clock suggests.
   std::vector<WallTime> guesses() const;
-  // How long the node was off, until an entry has come: how far the wall clock has moved, and is
-  // ahead. So a clock that was wrong before, or has been set right since, counts for nothing.
-  Duration time_off() const;
   // The wall clock less network time.
   std::chrono::milliseconds error() const { return wall() - now(); }
   WallTime wall() const { return scheduler_.wall() + skew_; }

@@ -51,7 +51,6 @@ class RosterView {
   WallTime wall() const { return clock_.wall(); }
   // The wall clock less network time.
   Duration clock_error() const { return clock_.error(); }
-  Duration time_off() const { return clock_.time_off(); }
   // Whether recent entries show that `now` is right.
   bool time_confirmed() const { return clock_.confirmed(); }
   // The periods in which to look for a descriptor. The first is network time's. Others follow when

@@ -12,7 +12,6 @@ from types import SimpleNamespace
 
 import pytest
 from harness import eventually, run
-from harness.clocks import jumping
 from harness.known import known_issue, promised
 
 PAGE = {"/": b"hello"}
@@ -62,34 +61,6 @@ def test_a_host_whose_guards_have_left_is_back_at_once_with_a_roster_from_elsewh
     lose_guards_while_off(network, host, copy_roster)
     client = lab.client(network)
     eventually(lambda: client.curl(f"http://{address}/").stdout == b"hello", "a visit")
-
-
-def test_a_host_whose_guards_left_in_two_days_off_is_back_by_itself(lab):
-    network = lab.network(relays=36, authorities=1)
-    clock = lab.folder("clock") / "offset"
-    host = lab.host(network, {80: lab.site(PAGE)}, env=jumping(clock) | {"FAKETIME_NO_CACHE": "1"})
-
-    def guards():
-        return {relay.id for relay in pins_of(host, network.relays())[:6]}
-
-    address, before = host.address, guards()
-    two_days = 48 * 3600
-    lose_guards_while_off(network, host, lambda: clock.write_text(f"+{two_days}"))
-    # In steps too short to pass for a sleep. A request wakes it to its timers.
-    for seconds in range(10, 25 * 60, 10):
-        if "asks other relays" in host.status().get("trouble", ""):
-            break
-        if guards() != before:
-            break
-        clock.with_suffix(".new").write_text(f"+{two_days + seconds}")
-        clock.with_suffix(".new").replace(clock)
-    eventually(lambda: guards() != before, "new guards", 120)
-    # The steps have put its network time ahead, which only a right wall clock mends.
-    host.stop()
-    clock.write_text("+0")
-    host.start()
-    client = lab.client(network)
-    eventually(lambda: client.curl(f"http://{address}/").stdout == b"hello", "a visit", 120)
 
 
 @pytest.fixture
