@@ -6,6 +6,8 @@
 
 **Cause.** Neither was passed on.
 
-**Fix.** A removal ends the service there, and a change of network is passed on. `sleep` stops the process: one that slept too would never end if its successor died.
+**Fix.** A removal ends the service there, and `sleep`, `wake` and a change of network are passed on. A sleeping process ends if its successor dies.
 
-**Test.** `test_replaced_process.py::test_a_removal_or_sleep_ends_the_streams_of_a_replaced_process` failed without the fix.
+**What failed.** At first `sleep` stopped the process. A model tester saw a sleep of 1 s reset its streams.
+
+**Test.** `test_replaced_process.py::test_a_removal_ends_the_streams_of_a_replaced_process` and the test after it failed without the fix.

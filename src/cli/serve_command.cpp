@@ -215,7 +215,10 @@ int serve(const Arguments& arguments) try {
     daemon.announce_removal(name, format_address(key));
     tenure.predecessors().tell({{"command", "removed"}, {"address", format_address(key)}});
   };
-  tenure.lender().on_network_changed = [&node] { node.network_changed(); };
+  tenure.lender().on_network_request = [&node](std::string_view command) {
+    if (command == "sleep") return node.sleep();
+    command == "wake" ? node.wake() : node.network_changed();
+  };
   daemon.role_health = [&] { return host.health(); };
   daemon.troubles = [&] { return troubles_of(host.health(), control); };
   daemon.reload = [&](const DiskDone& done) {
@@ -240,9 +243,7 @@ int serve(const Arguments& arguments) try {
   };
   answer_network_status(daemon.control(), host.origin());
   answer_sleep(daemon, node, [&tenure](const std::string& command) {
-    // One that slept too would never end if this one died.
-    if (command != "wake")
-      tenure.predecessors().tell({{"command", command == "sleep" ? "stop" : command}});
+    tenure.predecessors().tell({{"command", command}});
   });
   return daemon.run([&] { return node.host_status(); });
 } catch (const std::runtime_error& error) {

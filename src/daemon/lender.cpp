@@ -95,6 +95,12 @@ void Lender::answer_successors(const Reply& borrower) {
                           // That request comes by another connection, and may be unread yet.
                           leave(borrower);
                           act(news);
+                          // Nobody else would wake it.
+                          if (news.at("command") == "sleep") {
+                            reply.on_hangup([this] {
+                              if (daemon_.is_asleep()) daemon_.loop().stop();
+                            });
+                          }
                           reply.send(Json::object());
                         });
   };
@@ -108,8 +114,8 @@ void Lender::answer_successors(const Reply& borrower) {
   handle("removed", {"address"}, [this](const Json& news) {
     if (const auto name = name_at(host_, news.at("address"))) on_superseded(*name);
   });
-  handle("network-changed", {}, [this](const Json& /*news*/) { on_network_changed(); });
-  handle("stop", {}, [this](const Json& /*news*/) { daemon_.loop().stop(); });
+  for (const char* command : {"sleep", "wake", "network-changed"})
+    handle(command, {}, [this, command](const Json& /*news*/) { on_network_request(command); });
 }
 
 bool Lender::is_replaced() const {

@@ -27,8 +27,8 @@ class Lender {
   Callback<> on_replaced;
   // After that: a later process has given that service other keys, made it private or removed it.
   Callback<const std::string&> on_superseded;
-  // A later process has been told so.
-  Callback<> on_network_changed;
+  // A later process has been told "sleep", "wake" or "network-changed".
+  Callback<std::string_view> on_network_request;
 
  private:
   void lend(const Json& request, const Reply& reply);

@@ -18,7 +18,8 @@ std::optional<OlderLender> OlderLender::find(const Path& state, int connection, 
   for (const Json& service :
        ask(state, {{"command", "status"}}, 10s).value("services", Json::array())) {
     services[service.at("address").get<std::string>()] = {{"private", service.at("private")},
-                                                          {"generation", service.at("generation")}};
+                                                          {"generation", service.at("generation")},
+                                                          {"sessions", service.at("sessions")}};
   }
   for (Json& service : terms.at("services"))
     service.update(services.value(service.at("address").get<std::string>(), Json::object()));
@@ -39,8 +40,9 @@ void OlderLender::take(const Json& news) const {
   const Json& command = news.at("command");
   const auto own = services_.find(news.value("address", ""));
   const bool ends_service =
-      own != services_.end() && (command == "removed" || supersedes(news, *own));
-  if ((!ends_service && command != "stop") || !process_.alive()) return;
+      own != services_.end() &&
+      (command == "removed" ? own->value("sessions", 0) > 0 : supersedes(news, *own));
+  if ((!ends_service && command != "sleep") || !process_.alive()) return;
   log::info("stopping the replaced process {}, which cannot be told of a change", process_.pid);
   // A second signal ends a drain. Two of one kind could arrive as one.
   process_.signal(SIGTERM);

@@ -121,14 +121,35 @@ def test_an_upload_fails_no_health_check_after_a_second_restart(lab, network, cl
         stays_well(host)
 
 
-@pytest.mark.parametrize("by", ["removal", "sleep"])
-def test_a_removal_or_sleep_ends_the_streams_of_a_replaced_process(lab, network, client, by):
+def test_a_removal_ends_the_streams_of_a_replaced_process(lab, network, client):
     club = Club(lab, network, client)
     club.replace()
     has_left(club.first)
     assert club.is_served()
     club.config.write_text("")
-    run("sleep" if by == "sleep" else "reload", "--state", club.host.state)
+    run("reload", "--state", club.host.state)
+    assert club.first.wait() == 0
+
+
+def test_a_replaced_process_sleeps_and_wakes_with_its_successor(lab, network, client):
+    club = Club(lab, network, client)
+    club.replace()
+    has_left(club.first)
+    relays = {relay.listen for relay in network.nodes()}
+
+    def has_links():
+        lines = subprocess.check_output(["ss", "-Htnp", "state", "established"], text=True)
+        own = [line for line in lines.splitlines() if f"pid={club.first.pid}," in line]
+        return any(line.split()[3] in relays for line in own)
+
+    eventually(has_links)
+    run("sleep", "--state", club.host.state)
+    eventually(lambda: not has_links())
+    run("wake", "--state", club.host.state)
+    assert club.is_served()
+    run("sleep", "--state", club.host.state)
+    eventually(lambda: not has_links())
+    club.host.kill()
     assert club.first.wait() == 0
 
 
@@ -150,7 +171,7 @@ borrower = asked(control.accept()[0], "replace")
 socket.send_fds(borrower, [bytes(1)], [lock])
 borrower.sendall(bytes(1))
 answer(borrower, services=[service], added=[], metrics="", **{"take-over": False})
-answer(asked(control.accept()[0], "status"), services=[service | {"generation": 0}])
+answer(asked(control.accept()[0], "status"), services=[service | {"generation": 0, "sessions": 0}])
 answer(asked(borrower, "leave"), leaving=True)
 os.close(lock)
 print(flush=True)
@@ -169,6 +190,11 @@ def test_a_process_that_takes_no_news_is_stopped_for_a_change(lab, network, clie
     second = club.site.replace(club.first, "a", *club.flags)
     older.stdout.readline()
     club.replace()
+    # It has no session that a removal would have to end.
+    club.config.write_text("")
+    run("reload", "--state", club.host.state)
+    club.admit("any-key")
+    run("reload", "--state", club.host.state)
     assert second.wait() == 0 and older.poll() is None
     if change == "keys":
         run("service", "retire", "club", "--state", club.host.state)
