@@ -10,11 +10,7 @@
 At first each port of each loop took its own turns, and with eight loops 45 of 300 were still reset. Now they share one line, `DialTurn`.
 A window that shrinks on loss was rejected, since the first overflow already loses connections. So was dialling again after a reset, which could deliver a request twice.
 
-That allowed one new connection for each round trip, and a crowd was told `busy` by a backend with room. So a queue that would take over 1.4 s is now dialled as one batch, and `BacklogCheck` finds out which of its connections the far kernel has.
-It waits 1.2 s for a repeated SYN-ACK, and then has a keep-alive acknowledged. A greeting ends the wait. No byte has been written by then, so the lost ones are dialled again.
-After a batch that mostly fails there is none for a minute.
-
-**Cost.** In a crowd, a visitor waits for up to two batches. A backend with a small backlog can see a few connections that are reset before their first byte.
+**Cost.** One new connection for each round trip to the backend.
 
 **What failed.** A window that grows by one for each five dials that work, and is 1 for a minute after any timeout. It was tried with plain sockets at 50 ms, against a server that speaks first,
 takes 100 connections at full speed, and then 10 or 2 a second. These are the connections, of 250, that opened and got nothing in 70 s, from one run each:
@@ -25,10 +21,12 @@ takes 100 connections at full speed, and then 10 or 2 a second. These are the co
 | 5 | 0, 0 | 0, 0 | 9, 12 |
 | 64 | 0, 0 | 0, 0 | 0, 12 |
 
-The host cannot learn a backlog except by overfilling it. So it checks each connection instead.
+The host cannot learn a backlog except by overfilling it. So the cost stays, as a known issue: `test_a_distant_backend_with_room_takes_a_whole_crowd`.
 
-**Limits.** Health probes, other hosts and the backend's other clients take no turn, so many of those at once can still overfill it. Only Linux was tried as the far kernel.
+**Built, and taken out.** 707a7360 dialled a long queue as one batch, and confirmed each connection once it had stood for 1.2 s and a keep-alive was acknowledged. A model tester broke that twice.
+With `TCP_DEFER_ACCEPT`, 98 of 100 visits were confirmed and hung for 30 s. A backend that allows 1 s for a first byte gave as many an empty answer.
+
+**Limits.** Health probes, other hosts and the backend's other clients take no turn, so many of those at once can still overfill it.
 
 **Test.** `test_distant_backends.py::test_a_crowd_that_is_larger_than_its_backlog_is_served_or_busy`.
 It fails on 0.4.0.
-In the same file, the crowd at a backend with room failed without batches, and the batch that overfills a backlog failed without the check.

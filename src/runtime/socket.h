@@ -108,12 +108,6 @@ class Socket {
   // owed. A reader that has only paused is left alone.
   virtual void reset_if_peer_vanishes() {}
   virtual Progress progress() const = 0;
-  // What has come so far, read or not. The handshake's packets count, and the end is a byte.
-  struct Received {
-    std::uint32_t packets = 0;
-    std::uint64_t bytes = 0;
-  };
-  virtual Received received() const { return {}; }
   // Never log or store it.
   virtual std::optional<Endpoint> remote() const = 0;
   // Who holds the other end. Nothing on a machine that has no users.

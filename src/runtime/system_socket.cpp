@@ -169,11 +169,10 @@ class SystemSocket final : public Socket {
     if (there && !there->is_loopback()) loop_.note_congestion_control(prefer_bbr(descriptor()));
   }
   void keep_alive(std::chrono::seconds idle) override {
-    // In this order, the silence so far counts.
-    set_option(descriptor(), SOL_SOCKET, SO_KEEPALIVE, 1);
     set_option(descriptor(), IPPROTO_TCP, TCP_KEEPIDLE, static_cast<int>(idle.count()));
     set_option(descriptor(), IPPROTO_TCP, TCP_KEEPINTVL,
                static_cast<int>(std::min(idle / 8, kLongestProbeGap).count()));
+    set_option(descriptor(), SOL_SOCKET, SO_KEEPALIVE, 1);
   }
   void reset_if_peer_vanishes() override {
     const auto here = ask_endpoint(getsockname, descriptor());
@@ -187,7 +186,6 @@ class SystemSocket final : public Socket {
     const tcp_info now = info();
     return {now.tcpi_rtt * 1us, now.tcpi_unacked > 0, now.tcpi_last_ack_recv * 1ms};
   }
-  Received received() const override { return received_on(descriptor()); }
   std::optional<Endpoint> remote() const override {
     return ask_endpoint(getpeername, descriptor());
   }

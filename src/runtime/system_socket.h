@@ -70,7 +70,6 @@ bool was_cut(const Socket& socket);
 // Resets a TCP connection now, and leaves no trace of how much had been read.
 void abort_unseen(const Socket& socket);
 
-Socket::Received received_on(int descriptor);
 // For every TCP socket, before it connects or listens.
 void set_stream_options(int descriptor);
 

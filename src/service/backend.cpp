@@ -15,9 +15,6 @@ constexpr Duration kLeastPatience = 250ms;
 constexpr Duration kMostPatience = 2s;
 constexpr Duration kBacklogPause = 25ms;
 constexpr std::size_t kMostWindow = 64;
-constexpr std::size_t kLargestBatch = 1024;
-// After a batch that mostly failed, which shows a small backlog.
-constexpr Duration kBatchPause = 60s;
 constexpr Duration kLongQueue = 2s;
 // Well inside the time that a client gives a connection.
 constexpr Duration kLongestAwaited = 15s;
@@ -163,10 +160,7 @@ void Backend::probe_soon() {
 }
 
 bool Backend::backed_up() const {
-  // To wait for one batch is no sign of that, if batches work.
-  const auto first = std::ranges::find(queue_, false, &BackendDial::in_batch_);
-  const bool is_next = first != queue_.begin() && batch_gain_ >= 0;
-  return first != queue_.end() && loop_.now() - (*first)->began_ >= (is_next ? 2 : 1) * kLongQueue;
+  return has_queue() && loop_.now() - queue_.front()->began_ >= kLongQueue;
 }
 
 void Backend::hold(bool held) {
@@ -177,30 +171,10 @@ void Backend::give_turns(Duration pause) {
   if (held_) return;
   const std::size_t most = is_distant() ? 1 : window_;
   for (auto next = queue_.begin(); next != queue_.end() && trying_ < most; ++next) {
-    if (!(*next)->trying_) give_turn(**next, pause);
-  }
-}
-
-void Backend::give_turn(BackendDial& dial, Duration pause) {
-  dial.trying_ = true;
-  ++trying_;
-  dial.step_.start(pause, [&dial] { dial.take_turn(); });
-}
-
-Duration Backend::work_for_batch() const {
-  if (batch_gain_ < 0 && loop_.now() < batch_began_ + kBatchPause) return {};
-  return round_trip_ * static_cast<int>(std::min(queue_.size() - trying_, kLargestBatch));
-}
-
-void Backend::dial_batch(const std::shared_ptr<DialTurn>& turn) {
-  batch_began_ = loop_.now();
-  batch_gain_ = 0;
-  for (BackendDial* dial : queue_) {
-    if (held_ || trying_ >= kLargestBatch) return;
-    if (dial->trying_) continue;
-    dial->turn_ = turn;
-    dial->in_batch_ = true;
-    give_turn(*dial, 0s);
+    BackendDial& dial = **next;
+    if (std::exchange(dial.trying_, true)) continue;
+    ++trying_;
+    dial.step_.start(pause, [&dial] { dial.take_turn(); });
   }
 }
 
@@ -244,16 +218,10 @@ void BackendDial::connect() {
   if (backend_->built_in_) return step_.start(0s, [this] { call_built_in(); });
   address_ = backend_->address_;
   const auto source = alias_ ? loopback_source(*alias_, address_) : std::nullopt;
-  // Every other dial waits for this one, and a worker would add two turns of the loop to it.
-  if (turn_) return await(*dial(backend_->loop_, address_, source));
   if (backend_->is_distant()) {
-    const auto begin = [this](bool together) {
-      in_batch_ = together;
-      if (together) backend_->dial_batch(turn_);
-      connect();
-    };
-    turn_ = std::make_shared<DialTurn>(backend_->commons_->record_of(place_of(address_)),
-                                       backend_->loop_, backend_->work_for_batch(), begin);
+    // Every other dial waits for this one, and a worker would add two turns of the loop to it.
+    turn_.emplace(backend_->commons_->record_of(place_of(address_)), backend_->loop_,
+                  [this, source] { await(*dial(backend_->loop_, address_, source)); });
     return;
   }
   workers_.compute(
@@ -268,13 +236,12 @@ void BackendDial::call_built_in() {
   hand_over(std::move(pipe));
 }
 
-Duration BackendDial::patience() const { return kLeastPatience + 2 * backend_->round_trip_; }
-
 void BackendDial::await(Dialling& begun) {
   socket_ = begun.finish([this](std::error_code error) { connected(error); });
   // TCP drops what it has no room for in silence. The backend never sees such a dial.
   dialled_ = backend_->loop_.now();
-  step_.start(doubled(patience(), tries_++ / 2, kMostPatience), [this] { time_out(); });
+  const Duration usual = kLeastPatience + 2 * backend_->round_trip_;
+  step_.start(doubled(usual, tries_++ / 2, kMostPatience), [this] { time_out(); });
 }
 
 void BackendDial::connected(std::error_code error) {
@@ -282,21 +249,12 @@ void BackendDial::connected(std::error_code error) {
   if (means_no_room(error)) return wait();
   if (means_down(error) &&
       (backend_->move_on(address_, moves_) || address_ != backend_->address_)) {
-    if (!in_batch_) turn_.reset();
     return connect();
   }
   backend_->learn(error);
   if (error) return on_failed(!means_down(error));
-  backend_->round_trip_ = backend_->loop_.now() - dialled_;
-  if (!in_batch_) return succeed();
-  check_.emplace(backend_->loop_, *socket_, patience()).on_done = [this](bool is_there) {
-    is_there ? succeed() : wait();
-  };
-}
-
-void BackendDial::succeed() {
   backend_->last_taken_ = backend_->loop_.now();
-  if (in_batch_) ++backend_->batch_gain_;
+  backend_->round_trip_ = backend_->last_taken_ - dialled_;
   if (place_) backend_->window_ = std::min(backend_->window_ + 1, kMostWindow);
   hand_over(pipe_of(std::move(socket_)));
 }
@@ -313,10 +271,8 @@ void BackendDial::time_out() {
 }
 
 void BackendDial::wait() {
-  check_.reset();
   socket_.reset();
   turn_.reset();
-  if (std::exchange(in_batch_, false)) --backend_->batch_gain_;
   if (!place_) place_ = backend_->queue_.insert(backend_->queue_.end(), this);
   if (std::exchange(trying_, false)) --backend_->trying_;
   backend_->window_ = 1;

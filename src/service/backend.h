@@ -5,7 +5,6 @@
 #include "base/allowance.h"
 #include "runtime/loop.h"
 #include "runtime/names.h"
-#include "service/backlog_check.h"
 #include "service/built_in.h"
 #include "service/loop_commons.h"
 
@@ -29,8 +28,7 @@ bool means_no_room(std::error_code error);
 //
 // A backend on another machine is dialled for one visitor at a time. Its kernel answers each SYN
 // that finds one place free, and forgets those for which that place has gone a round trip later.
-// They look connected here, and are reset or never served. So a queue that is too long for that
-// is dialled as one *batch*, of which each must pass a BacklogCheck.
+// They look connected here, and are reset or never served.
 class Backend {
  public:
   // With a name, it is at whichever of that name's addresses answers, and is looked up again while
@@ -70,9 +68,6 @@ class Backend {
   void set_up(bool up);
   void probe_soon();
   void give_turns(Duration pause);
-  void give_turn(BackendDial& dial, Duration pause);
-  Duration work_for_batch() const;
-  void dial_batch(const std::shared_ptr<DialTurn>& turn);
 
   Loop& loop_;
   SocketAddress address_;
@@ -98,9 +93,6 @@ class Backend {
   Time last_taken_;
   // How long the last dial that worked took.
   Duration round_trip_{};
-  // When the last batch began, and how many more of its dials have worked than have not.
-  Time batch_began_;
-  int batch_gain_ = 0;
   std::unique_ptr<Socket> probe_;
   Timer next_probe_;
 };
@@ -120,8 +112,6 @@ class BackendDial {
   // Keeps that until it is destroyed.
   void hold(OpenFiles::Lease place) { kept_ = std::move(place); }
 
-  bool is_queued() const { return place_.has_value(); }
-
   // Exactly one of these comes. True if the backend had no room, and false if it is down.
   Callback<std::unique_ptr<Pipe>> on_connected;
   Callback<bool> on_failed;
@@ -133,8 +123,6 @@ class BackendDial {
   void take_turn();
   void connect();
   void connected(std::error_code error);
-  void succeed();
-  Duration patience() const;
   void call_built_in();
   void await(Dialling& begun);
   void hand_over(std::unique_ptr<Pipe> pipe);
@@ -154,10 +142,8 @@ class BackendDial {
   Time began_;
   Time dialled_;
   // While it dials a distant backend, or waits for other ports and loops to have done so.
-  std::shared_ptr<DialTurn> turn_;
-  bool in_batch_ = false;
+  std::optional<DialTurn> turn_;
   std::unique_ptr<Socket> socket_;
-  std::optional<BacklogCheck> check_;
   std::optional<Backend::Queue::iterator> place_;
   // It is in the queue, and its turn has come.
   bool trying_ = false;

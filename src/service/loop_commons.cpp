@@ -3,12 +3,9 @@
 #include <fmt/core.h>
 
 #include "crypto/hash.h"
-#include "service/backlog_check.h"
 
 namespace lh {
 namespace {
-
-constexpr Duration kLongLine = BacklogCheck::kRepeatWait + 200ms;
 
 // Even the source address behind `run --publish` keeps an alias's last 22 bits.
 constexpr std::uint32_t kHalf = 1U << 11U;
@@ -38,35 +35,18 @@ std::string place_of(const SocketAddress& address) {
   return (unknown ? std::get<Path>(address) : real).string();
 }
 
-DialTurn::DialTurn(std::shared_ptr<BackendRecord> record, Loop& loop, Duration work,
-                   std::function<void(bool)> on_turn)
-    : record_(std::move(record)),
-      loop_(loop),
-      work_(work),
-      on_turn_(lifetime_.guard(std::move(on_turn))) {
+DialTurn::DialTurn(std::shared_ptr<BackendRecord> record, Loop& loop, Task on_turn)
+    : record_(std::move(record)), loop_(loop), on_turn_(lifetime_.guard(std::move(on_turn))) {
   const std::scoped_lock lock(record_->turns_mutex);
   place_ = record_->turns.insert(record_->turns.end(), this);
-  advance_line();
+  if (record_->turns.size() == 1) wake();
 }
 
 DialTurn::~DialTurn() {
   const std::scoped_lock lock(record_->turns_mutex);
+  const bool was_first = place_ == record_->turns.begin();
   record_->turns.erase(place_);
-  if (has_turn_) --record_->dialling;
-  advance_line();
-}
-
-void DialTurn::advance_line() {
-  if (record_->dialling > 0) return;
-  Duration work{};
-  for (const DialTurn* turn : record_->turns) work += turn->work_;
-  const bool together = work > kLongLine;
-  for (DialTurn* turn : record_->turns) {
-    turn->has_turn_ = true;
-    ++record_->dialling;
-    turn->loop_.defer(std::bind_front(turn->on_turn_, together));
-    if (!together) return;
-  }
+  if (was_first && !record_->turns.empty()) record_->turns.front()->wake();
 }
 
 std::shared_ptr<BackendRecord> LoopCommons::record_of(const std::string& place) {

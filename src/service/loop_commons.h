@@ -30,31 +30,24 @@ struct BackendRecord {
 
   std::mutex turns_mutex;
   std::list<DialTurn*> turns;
-  // How many at the front have their turn.
-  std::size_t dialling = 0;
 };
 
-// A place in the line to dial one backend. The turn lasts until this is destroyed. If the line
-// would take longer than a BacklogCheck, all in it get their turns together.
+// A place in the line to dial one backend. The turn lasts until this is destroyed.
 class DialTurn {
  public:
-  // `on_turn` comes on that loop, and never inside this call. It is told whether the turn is one
-  // for all together. `work` is how long the dials that this stands for would take one by one.
-  DialTurn(std::shared_ptr<BackendRecord> record, Loop& loop, Duration work,
-           std::function<void(bool)> on_turn);
+  // `on_turn` comes on that loop, and never inside this call.
+  DialTurn(std::shared_ptr<BackendRecord> record, Loop& loop, Task on_turn);
   DialTurn(const DialTurn&) = delete;
   DialTurn& operator=(const DialTurn&) = delete;
   ~DialTurn();
 
  private:
-  void advance_line();
+  void wake() { loop_.defer(on_turn_); }
 
   const std::shared_ptr<BackendRecord> record_;
   Loop& loop_;
   Lifetime lifetime_;
-  const Duration work_;
-  const std::function<void(bool)> on_turn_;
-  bool has_turn_ = false;
+  const Task on_turn_;
   std::list<DialTurn*>::iterator place_;
 };
 

@@ -2,7 +2,6 @@
 
 #include <list>
 
-#include "base/owned.h"
 #include "base/rate.h"
 #include "circuit/dial.h"
 #include "service/desk.h"

@@ -392,7 +392,6 @@ void Service::drain() {
   points_.set_frozen(true);
   withdraw();
   follow_role();
-  if (loops().lent || !membership_.is_last()) sessions_.send_queues_away();
   siblings_.review_soon();
 }
 

@@ -262,20 +262,19 @@ void Sessions::open(Entry& session, wire::StreamId stream, std::uint16_t port) {
   std::string header = preamble(settings, port, session.alias, session.client);
   // A backend believes a PROXY line only from an address that it knows.
   const auto alias = settings.proxy_header ? std::nullopt : std::optional(session.alias);
-  BackendDial& dial =
-      *(session.dials[stream] = std::make_unique<BackendDial>(
-            offer->second.backend, workers_, std::move(file), awaited, alias, session.client));
+  BackendDial& dial = session.dials.add(std::make_unique<BackendDial>(
+      offer->second.backend, workers_, std::move(file), awaited, alias, session.client));
   if (offer->second.room) dial.hold(offer->second.room->keep_place());
   dial.is_wanted = [&session, stream] { return session.tunnel->is_wanted(stream); };
-  dial.on_connected = [this, &session, stream, header = std::move(header),
+  dial.on_connected = [this, &session, &dial, stream, header = std::move(header),
                        watch = std::weak_ptr(offer->second.health)](std::unique_ptr<Pipe> pipe) {
     if (const auto health = watch.lock()) pipe = health->follow(std::move(pipe), header.size());
     if (session.client) pipe = guard(std::move(pipe));
-    session.dials.erase(stream);
+    session.dials.remove(dial);
     session.tunnel->attach(stream, std::move(pipe), bytes_of(header));
   };
-  dial.on_failed = [&session, stream](bool busy) {
-    session.dials.erase(stream);
+  dial.on_failed = [&session, &dial, stream](bool busy) {
+    session.dials.remove(dial);
     session.tunnel->refuse(stream, busy);
   };
 }
@@ -312,18 +311,6 @@ void Sessions::make_room() {
 void Sessions::set_closed(bool closed) {
   if (std::exchange(closed_, closed) || !closed) return;
   for (auto& [id, session] : sessions_) close(session);
-}
-
-void Sessions::send_queues_away() {
-  for (auto& [id, session] : sessions_) {
-    for (auto next = session.dials.begin(); next != session.dials.end();) {
-      const auto dial = next++;
-      const wire::StreamId stream = dial->first;
-      if (!dial->second->is_queued() || !session.tunnel->is_awaited(stream)) continue;
-      session.dials.erase(dial);
-      session.tunnel->reset(stream);
-    }
-  }
 }
 
 void Sessions::set_way_back(std::vector<wire::ListedPoint> points) {

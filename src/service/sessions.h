@@ -3,6 +3,7 @@
 #include <list>
 
 #include "base/expiring.h"
+#include "base/owned.h"
 #include "service/backend.h"
 #include "service/config.h"
 #include "service/loop_commons.h"
@@ -95,9 +96,6 @@ class Sessions {
   // Closing sends each session's client elsewhere for new streams, and ends the session once its
   // streams have. One that a client has already confirmed to its application is still served.
   void set_closed(bool closed);
-  // Sends elsewhere the unconfirmed streams that queue for a backend. Their turns could come just
-  // before a drain ends.
-  void send_queues_away();
   bool closed() const { return closed_; }
   // Tells every session, now or as it begins, by which points to resume. With none, a client goes
   // by the directories, and so learns at once of a restart.
@@ -139,7 +137,7 @@ class Sessions {
     // `idle_` or `leaving_`, unless it has a stream.
     IdleList* list = nullptr;
     IdleList::iterator place;
-    std::map<wire::StreamId, std::unique_ptr<BackendDial>> dials;
+    Owned<BackendDial> dials;
     // The numbers of the promises for which room may still be kept run from the first to before the
     // second. The greeting's is 0.
     std::uint16_t oldest_promise = 0;
