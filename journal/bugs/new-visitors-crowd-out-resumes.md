@@ -30,6 +30,6 @@ That costs part of a cell, and no join. From the start of `fixes1`, a resume doe
 
 - Resumes still share the points' queues with new hellos, so a flood can keep one out.
 - The loss of a vanguard begins no rush.
-- A visitor who floods a service and holds a stream can keep a rush going for the whole 45 s after a guard's loss.
+- A flooder could [keep a rush going](flooder-keeps-a-rush-going.md).
 
 **Tests.** `ResumeRush.*`, `Instances.AResumeAwaitsTheJoinOfABusyOneThoughItsCallsAreToldBusy`, `ThinHost.ResumesItsSessionsBeforeItTakesNewVisitorsWhenItsGuardDies`.

@@ -119,8 +119,9 @@ void Reception::admit(Visit& visit) {
   const wire::Hello& hello = visit.handshake->hello();
   // Not a verdict of busy, after which the points would turn away visitors to every port, and
   // resumes too.
-  if (!hello.resume && (in_rush() || sessions_.backed_up(hello.port)))
-    return refuse(visit, Reason::kBusy);
+  if (!hello.resume && sessions_.backed_up(hello.port)) return refuse(visit, Reason::kBusy);
+  visit.yields = !hello.resume && rush_.refuses(origin_.loop().now());
+  if (visit.yields) return refuse(visit, Reason::kBusy);
   auto greeting = promise(visit);
   if (!greeting) return refuse(visit, Reason::kUnknownSession);
   greeting->keeper = visit.introduction.point->keeper;
@@ -161,7 +162,9 @@ std::optional<Reason> Reception::objection(const HostHandshake& handshake) {
   if (const auto& resume = handshake.hello().resume) {
     HostTunnel* tunnel = sessions_.find(resume->id);
     if (tunnel == nullptr || !tunnel->admits(handshake)) return Reason::kUnknownSession;
-    if (tunnel->streams() > 0) rush_.note_resume(origin_.loop().now());
+    const Time now = origin_.loop().now();
+    const Time previous = std::exchange(tunnel->last_hello, now);
+    if (tunnel->streams() > 0) rush_.note_resume(now, previous, origin_.guard_lost_at(colour_));
   }
   return std::nullopt;
 }
@@ -266,7 +269,7 @@ void Reception::send_refusal(Visit& visit, Reason reason) {
   ++counts_.refused;
   wire::Refusal refusal{.reason = reason};
   if (reason == Reason::kBusy) {
-    refusal.retry_after = in_rush() ? kPauseInRush : kBusyPause;
+    refusal.retry_after = visit.yields ? kPauseInRush : kBusyPause;
     count_busy(1, true);
   }
   if (reason == Reason::kStandingBy) refusal.retry_after = kStandingByPause;

@@ -71,6 +71,8 @@ class Reception final : public Receiver {
     std::unique_ptr<Dial> dial;
     bool takes_early = false;
     bool refused = false;
+    // To a rush of resumes.
+    bool yields = false;
 
     Place place() const { return {handshake->hello().rendezvous, handshake->hello().cookie}; }
   };
@@ -90,7 +92,6 @@ class Reception final : public Receiver {
   void send_refusal(Visit& visit, wire::Refusal::Reason reason);
   void forget_places();
   void count_busy(std::size_t visitors, bool lately);
-  bool in_rush() const { return rush_.is_on(origin_.loop().now(), origin_.guard_lost_at(colour_)); }
 
   Origin& origin_;
   ServiceKey service_;

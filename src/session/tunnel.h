@@ -121,6 +121,9 @@ class HostTunnel final : public Tunnel {
   // must not destroy the tunnel.
   std::function<bool(const wire::frame::Ask&)> promise = [](const auto& /*ask*/) { return false; };
 
+  // The one that began it, or the last that its owner has let resume it.
+  Time last_hello;
+
   // The port is closed or its backend is down; or, with `busy`, there is no room.
   void refuse(wire::StreamId stream, bool busy = false);
   // If not, the client has told its application that the stream is open, and a refusal resets it.

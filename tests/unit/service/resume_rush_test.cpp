@@ -5,30 +5,46 @@
 namespace lh {
 namespace {
 
+constexpr Time kBefore = Time{} + 1min;
 constexpr Time kLost = Time{} + 1h;
 
 TEST(ResumeRush, VisitorsCanNeitherBeginNorLengthenOne) {
-  ResumeRush rush;
-  for (Time now = kLost; now < kLost + 2min; now += 1s) {
-    rush.note_resume(now);
-    rush.note_turned_away(now);
-    EXPECT_FALSE(rush.is_on(now, Time::min()));
-    EXPECT_EQ(rush.is_on(now, kLost), now < kLost + 45s);
+  for (const Time lost : {Time::min(), kLost}) {
+    ResumeRush rush;
+    for (Time now = kLost; now < kLost + 2min; now += 1s) {
+      rush.note_resume(now, kBefore, lost);
+      rush.note_turned_away(now);
+      EXPECT_EQ(rush.refuses(now), now < lost + 45s);
+    }
   }
 }
 
 TEST(ResumeRush, AHostWithRoomForAllHasNone) {
   ResumeRush rush;
-  rush.note_resume(kLost);
-  EXPECT_FALSE(rush.is_on(kLost, kLost));
+  rush.note_resume(kLost, kBefore, kLost);
+  EXPECT_FALSE(rush.refuses(kLost));
 }
 
 TEST(ResumeRush, ItEndsWhenResumesStopComing) {
   ResumeRush rush;
-  rush.note_resume(kLost);
+  rush.note_resume(kLost, kBefore, kLost);
   rush.note_turned_away(kLost + 4s);
-  EXPECT_TRUE(rush.is_on(kLost + 4s, kLost));
-  EXPECT_FALSE(rush.is_on(kLost + 5s, kLost));
+  EXPECT_TRUE(rush.refuses(kLost + 4s));
+  EXPECT_FALSE(rush.refuses(kLost + 5s));
+}
+
+TEST(ResumeRush, ASessionCountsOnceAndOnlyIfItIsFromBeforeTheLoss) {
+  for (const Time began : {kBefore, kLost + 1s}) {
+    ResumeRush rush;
+    std::size_t refused = 0;
+    Time previous = began;
+    for (Time now = kLost + 2s; now < kLost + 45s; now += 100ms) {
+      rush.note_resume(now, std::exchange(previous, now), kLost);
+      rush.note_turned_away(now);
+      refused += rush.refuses(now) ? 1 : 0;
+    }
+    EXPECT_EQ(refused, began < kLost ? ResumeRush::kRefusalsForSession : 0);
+  }
 }
 
 }  // namespace
