@@ -23,5 +23,6 @@ We did not keep that, since every stream would then stand 3 s longer when a rela
 [Such a relay](clock-step-counted-twice.md) still takes a new incarnation and catches up. To spare it would be unsafe where signed time has itself fallen, as after a recovery entry,
 since the relay may then have erased live descriptors. A cure must tell the two apart, across restarts. None was built.
 
-**Seen once each, and not traced.** A host left a guard of 300 kB/s under 30 downloads, in 1 of 12 runs; before the fixes for thin lines it did in none of 10.
-And with 18 uploads behind a client's guard of 150 kB/s, 102 of 340 visits were served and the rest were `overloaded`, where 0.4.0 served 334.
+## Traced since
+
+Two results that were seen once each are now [a crowd that moved a guard](sudden-crowd-moves-guard.md) and [a client that swamped its guard](client-swamps-a-full-guard.md).

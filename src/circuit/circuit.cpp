@@ -13,6 +13,12 @@ constexpr std::size_t kUsualHops = 4;
 constexpr std::size_t kMostQueued = 256;
 // Beyond the credit in hand, so that new credit finds something waiting.
 constexpr std::size_t kQueuedAhead = 16;
+// Quiet channels that wait for the socket.
+constexpr std::size_t kCrowd = 8;
+constexpr std::size_t kQueue = 2;
+// A session's last acknowledgement, resets and goodbye are fewer, or have not waited so long.
+constexpr std::size_t kFewPayloads = 8;
+constexpr Duration kStale = 1s;
 
 constexpr int kMostRefusals = 5;
 constexpr Duration kPauseAfterRefusal = 100ms;
@@ -56,6 +62,11 @@ Circuit::~Circuit() {
   // A closed channel's last cells leave first, so this fork would pass earlier ones and spend their
   // steps.
   if (!trunks_.empty()) channel_->abandon();
+  // And on a full line, what a session has given up would hold up all that go on.
+  if (carries_payloads_ && channel_->queued() > kFewPayloads &&
+      channel_->queued_since() < context_.loop.now() - kStale) {
+    channel_->abandon();
+  }
 }
 
 std::unique_ptr<Circuit> Circuit::failed(CircuitContext& context) {
@@ -169,11 +180,13 @@ void Circuit::refused() {
   if (++refusals_ > kMostRefusals || position > 1) {
     abandon();
   } else {
-    const Duration pause =
+    const Duration most =
         doubled(kPauseAfterRefusal, refusals_ - 1, 1s) + context_.pace.extra_pause();
+    const Duration pause = context_.random.between(most / 2, most);
+    if (position == 0) context_.strain.put_off(path_[0], context_.loop.now(), pause);
     // The refuser may have passed the fork on all the same. A hop beyond its neighbour would then
     // know the handshake or the cookie again, and so whose circuit this is.
-    timer_.start(context_.random.between(pause / 2, pause), [this, position] {
+    timer_.start(pause, [this, position] {
       if (path_.size() - steps_.size() <= position + 1) return ask();
       std::holds_alternative<wire::Await>(steps_.front().role) ? close() : start_step();
     });
@@ -331,6 +344,10 @@ void Circuit::send_payload() {
 void Circuit::rest() {
   for (CipherPair& layer : layers_) layer.rest();
 }
+
+bool Circuit::backed_up() const { return channel_->held_up() >= kCrowd; }
+
+bool Circuit::should_yield() const { return channel_->held_up() >= kQueue && context_.has_fixes(); }
 
 bool Circuit::writable() const {
   owes_writable_ = channel_->queued() >= std::min(kMostQueued, channel_->credit() + kQueuedAhead);

@@ -46,6 +46,8 @@ struct CircuitContext {
   Callback<const NodeId&> on_guard_suspected;
   // False while the roster is the stored one, whose handshake keys may have been erased since.
   std::function<bool()> has_listed_keys = [] { return true; };
+  // See RosterView::has_fixes.
+  std::function<bool()> has_fixes = [] { return true; };
   // This guard is there, and has turned a trunk down: see Trunk::rejected.
   Callback<const NodeId&> on_guard_rejected;
   // A guard has stated its terms.
@@ -104,9 +106,12 @@ class Circuit final : Channel::Owner {
   // After `on_reply`. At most kMostHopMessage bytes.
   void send(ByteSpan message);
 
-  // For both, see Channel.
+  // See Channel.
   void send_first() { channel_->send_first(); }
-  bool backed_up() const { return channel_->backed_up(); }
+  // This node's line is full, and a crowd of quiet channels waits for it.
+  bool backed_up() const;
+  // The same with fewer, so that what can wait does so before any join has to.
+  bool should_yield() const;
   // The request for its last hop has left this node, and only the reply is missing.
   bool awaits_last_reply() const {
     return steps_.size() == 1 && (finishing_ || (awaiting_reply_ && channel_->queued() == 0));

@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <nlohmann/json.hpp>
-#include <set>
 
 #include "base/error.h"
 #include "base/log.h"
@@ -113,6 +112,7 @@ Origin::Origin(Loop& loop, Options options)
     context.on_vanguard_suspected = std::bind_front(&VanguardWatch::check, &watch);
     // The other colour's guard could pass an old roster off as the newest.
     context.has_listed_keys = [this, colour] { return feeds_.has_heard(colour); };
+    context.has_fixes = [this] { return roster_.has_fixes(); };
     context.on_guard_rejected = std::bind_front(&VanguardWatch::ask_all, &watch);
     watch.on_changed = review_soon;
     if (host) watch.keep_heartbeat();

@@ -143,6 +143,11 @@ class Origin {
   Time guard_lost_at(Colour colour) const { return guards_.lost_at(colour); }
   // See Strain.
   bool strained(Colour colour) const;
+  bool has_backlog(Colour colour) const {
+    const RelayInfo* guard = guards_.current(colour);
+    return guard != nullptr &&
+           of_colour(contexts_, colour).strain.has_backlog(guard->id, loop_.now());
+  }
   // Whether a hedge may start now. Hedges are capped, and back off under overload.
   [[nodiscard]] bool may_hedge(Colour colour);
   // Whether a host may take a stem for a point or a directory now. A client always may.

@@ -7,8 +7,6 @@
 namespace lh {
 namespace {
 
-// In cells a second: a tenth of what a relay needs to become pinnable.
-constexpr double kFloor = 100;
 constexpr Duration kLate = StallCheck::kLate;
 constexpr Duration kSlowFor = 1s;
 // Samples that are further apart are no run.
@@ -40,11 +38,13 @@ void SlowGuardWatch::overdue(const NodeId& guard, Duration owed) {
   speaks ? timed(guard, owed) : sample(guard, true);
 }
 
+// An average of what it carries would lag behind a sudden load, and miss the cells that earn no
+// credit.
 void SlowGuardWatch::sample(const NodeId& guard, bool late) {
   const Time now = context_.loop.now();
   Record& record = records_[guard];
   const Duration gap = now - std::exchange(record.sampled, now);
-  if (!late || context_.links.load(guard).cells >= kFloor) {
+  if (!late || context_.links.load(guard).backlog >= kLate) {
     record.slow_since.reset();
   } else if (!record.slow_since || gap > kLongestGap) {
     record.slow_since = now;
@@ -94,7 +94,7 @@ void SlowGuardWatch::try_standby(const NodeId& guard) {
 void SlowGuardWatch::measure_standby(const NodeId& guard, const RelayInfo& standby,
                                      Duration round_trip) {
   const Task burst = [this, guard, limit = kRoundTripsInBurst * round_trip + kPrompt] {
-    send_echoes(static_cast<int>(kFloor * in_seconds(limit)), limit,
+    send_echoes(static_cast<int>(Links::kLeastGuardRate * in_seconds(limit)), limit,
                 [this, guard] { records_.at(guard).outdone = context_.loop.now(); });
   };
   trial_ = std::make_unique<Circuit>(context_, peer_of(standby));

@@ -16,12 +16,13 @@ constexpr Duration kQueueRemembered = 10s;
 constexpr std::size_t kMostBatch = 1 << 16;
 // The guard may have changed.
 constexpr Duration kAskAgain = 1s;
+constexpr Duration kBacklogPoll = 100ms;
 
 }  // namespace
 
 void LinePace::Turn::await(bool for_session, Task begin) {
   leave();
-  if (!pace_.has_waiters()) {
+  if (!pace_.has_waiters() && (for_session || !pace_.has_backlog_())) {
     pace_.renew_batch();
     if (pace_.begun_ < pace_.batch_) {
       ++pace_.begun_;
@@ -60,6 +61,11 @@ void LinePace::begin_first_of(std::list<Turn*>& queue) {
 
 void LinePace::ask() {
   if (!has_waiters()) return;
+  if (for_sessions_.empty() && has_backlog_()) {
+    // Or all that have waited would begin at once.
+    batch_ = 1;
+    return ask_.start(kBacklogPoll, [this] { ask(); });
+  }
   ask_.start(kAskAgain, [this] { ask(); });
   if (echo_(echoes_.guard([this](Duration queued) { hear(queued); }))) return;
   // The line is dead and not full, and a new visit must find that out, to say so.
@@ -76,8 +82,8 @@ void LinePace::hear(Duration queued) {
   begun_ = 0;
   batch_began_ = scheduler_.now();
   ask_.start(0s, [this] { ask(); });
-  while (has_waiters() && begun_ < batch_)
-    begin_first_of(for_sessions_.empty() ? visits_ : for_sessions_);
+  while (begun_ < batch_ && !for_sessions_.empty()) begin_first_of(for_sessions_);
+  while (begun_ < batch_ && !visits_.empty() && !has_backlog_()) begin_first_of(visits_);
 }
 
 }  // namespace lh

@@ -16,7 +16,10 @@ class LinePace {
   // stood in queues. False if no guard answers.
   using Echo = std::function<bool(std::function<void(Duration)>)>;
 
-  LinePace(Scheduler& scheduler, Echo echo) : scheduler_(scheduler), echo_(std::move(echo)) {}
+  // A guard that is full keeps its queue short by refusing, so no echo shows that. New visits wait
+  // while `has_backlog`: see Strain.
+  LinePace(Scheduler& scheduler, Echo echo, std::function<bool()> has_backlog)
+      : scheduler_(scheduler), echo_(std::move(echo)), has_backlog_(std::move(has_backlog)) {}
 
   // A place in the queue. Destroying it gives that up.
   class Turn {
@@ -51,6 +54,7 @@ class LinePace {
 
   Scheduler& scheduler_;
   const Echo echo_;
+  const std::function<bool()> has_backlog_;
   std::list<Turn*> for_sessions_;
   std::list<Turn*> visits_;
   std::size_t batch_ = kFirstBatch;

@@ -30,10 +30,12 @@ RosterRings rings_behind(Origin& origin, Colour colour, Lookup::Purpose purpose)
 }
 
 LinePace pace_behind(Origin& origin, Colour colour) {
-  return {origin.loop(), [&origin, colour](std::function<void(Duration)> then) {
+  return {origin.loop(),
+          [&origin, colour](std::function<void(Duration)> then) {
             const auto trunk = origin.guard_trunk(colour);
             return trunk && trunk->time_queue(std::move(then));
-          }};
+          },
+          [&origin, colour] { return origin.has_backlog(colour); }};
 }
 
 }  // namespace

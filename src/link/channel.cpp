@@ -45,7 +45,7 @@ std::size_t Channel::company() const { return link_ != nullptr ? link_->channels
 
 Duration Channel::link_delay() const { return link_ != nullptr ? link_->delay() : 0s; }
 
-bool Channel::backed_up() const { return link_ != nullptr && link_->backed_up(); }
+std::size_t Channel::held_up() const { return link_ != nullptr ? link_->held_up() : 0; }
 
 std::optional<Digest> Channel::link_transcript() const {
   if (link_ == nullptr || !link_->established()) return std::nullopt;

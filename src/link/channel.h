@@ -81,8 +81,10 @@ class Channel {
   std::size_t company() const;
   // How long the first of its link's quiet channels has waited for the bandwidth limit.
   Duration link_delay() const;
-  // Its link's socket takes no more, and a crowd of quiet channels waits for it.
-  bool backed_up() const;
+  // How many quiet channels wait because its link's socket takes no more.
+  std::size_t held_up() const;
+  // Of the oldest cell that is queued.
+  Time queued_since() const { return queue_.empty() ? Time::max() : queue_.front().since; }
 
   // Closes it now, dropping what is queued. The owner gets `on_ended` later, as if the peer had.
   void abandon();

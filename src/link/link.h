@@ -51,7 +51,8 @@ class Link final : public Flight::Member, public std::enable_shared_from_this<Li
   std::size_t write(std::size_t most, Order order);
   bool has_cells() const;
   bool has_bulk() const { return !bulk_.empty() && has_cells(); }
-  bool backed_up() const;
+  // See Channel.
+  std::size_t held_up() const;
 
   // Something that holds memory, and how to be rid of it.
   struct Holder {
@@ -92,6 +93,7 @@ class Link final : public Flight::Member, public std::enable_shared_from_this<Li
   void await_cells();
   void read();
   void count_carried(std::size_t cells);
+  void add_to_backlog(std::size_t cells, Time now);
   bool receive(MutableBytes cell);
   bool receive_open(std::uint32_t id, std::uint8_t topic, CellBody body);
   bool may_follow(std::uint32_t id);
@@ -111,6 +113,7 @@ class Link final : public Flight::Member, public std::enable_shared_from_this<Li
   void send_notices();
   Duration delay() const;
   static bool is_quiet(const Channel& channel, Time now);
+  bool keeps_turn(Channel& channel, Time now) const;
   bool window_is_full() const { return proxy_window_ && proxy_window_->full(); }
   Channel::Lane& lane_for(const Channel& channel, Time now);
   void join_lane(Channel& channel);
@@ -166,6 +169,7 @@ class Link final : public Flight::Member, public std::enable_shared_from_this<Li
   Time last_heard_;
   // See Links::Load.
   Rate carried_{2s};
+  Time backlog_ends_;
   Time asked_at_;
   Time pinged_at_;
   // Of a ping that samples the lag.

@@ -17,7 +17,12 @@ constexpr Duration kQuietBurst = kQuietCells * kCellCost;
 constexpr int kBulkShare = 8;
 // Behind a crowd of handshakes, one cell in each turn would multiply the wait by the cells held.
 constexpr Duration kLongWait = 50ms;
-constexpr std::size_t kCrowd = 8;
+// But hundreds of transfers that each sent a whole burst would keep the last silent for a minute.
+// So a turn is a share of this many cells. A relay's are longer, since it cannot tell which
+// channels carry introductions.
+constexpr std::size_t kOriginsRound = 64;
+constexpr std::size_t kRelaysRound = 1024;
+constexpr std::size_t kShortestTurn = 4;
 constexpr std::size_t kMostLastWords = 2 * Window::kOverdraft;
 // An origin ends a visit's circuits just before its application's first request.
 constexpr Duration kOriginsEndWait = 20ms;
@@ -131,9 +136,9 @@ bool Link::has_cells() const {
   return !last_words_.empty() || notices_due_ || (waiting && !window_is_full());
 }
 
-bool Link::backed_up() const {
-  return established() && (stream_->blocked() || window_is_full()) &&
-         first_.size() + quiet_.size() >= kCrowd;
+std::size_t Link::held_up() const {
+  const bool full = established() && (stream_->blocked() || window_is_full());
+  return full ? first_.size() + quiet_.size() : 0;
 }
 
 Tracer::Label Link::take_notices(MutableBytes cell) {
@@ -154,6 +159,16 @@ void Link::write_notices(MutableBytes into) {
   notices_due_ = false;
   notice_wait_.stop();
   if (notices_.capacity() > 8) notices_.shrink_to_fit();
+}
+
+bool Link::keeps_turn(Channel& channel, Time now) const {
+  if (!is_quiet(channel, now) || now - channel.queue_.front().since < kLongWait) return false;
+  if (channel.sends_first_) return true;
+  const std::size_t round = links_.identity_ ? kRelaysRound : kOriginsRound;
+  if (channel.sent_in_a_row_ % std::max(round / quiet_.size(), kShortestTurn) != 0) return true;
+  // It would be bulk before it was empty.
+  if (channel.queued() > kQuietCells) channel.sent_in_a_row_ = kQuietCells;
+  return false;
 }
 
 // Nothing if there is no cell to take.
@@ -187,10 +202,9 @@ std::optional<Tracer::Label> Link::take_cell(MutableBytes into, Order order, Sen
   channel.busy_until_ = std::clamp(channel.busy_until_, now, now + 4 * kQuietBurst) + kCellCost;
   if (channel.sent_in_a_row_ < kQuietCells) ++channel.sent_in_a_row_;
   if (channel.queue_.empty()) channel.sent_in_a_row_ = 0;
-  const bool quiet = is_quiet(channel, now);
   if (channel.queue_.empty() || channel.credit_ == 0) {
     leave_lane(channel);
-  } else if (bulk || !quiet || now - channel.queue_.front().since < kLongWait) {
+  } else if (bulk || !keeps_turn(channel, now)) {
     channel.lined_up_ = now;
     channel.lane_ = &lane_for(channel, now);
     channel.lane_->splice(channel.lane_->end(), lane, channel.place_);
@@ -235,6 +249,7 @@ std::size_t Link::write(std::size_t most, Order order) {
   }
   if (total == 0) return 0;
   stream_->count_sent(total, links_.turn_began_);
+  add_to_backlog(total, links_.turn_began_);
   links_.traffic_.sent += used;
   after_write(stream_->write(buffer.first(used)));
   for (const auto& [id, cells] : sent) {

@@ -18,6 +18,7 @@ class Carrier {
   virtual MutableBytes next_payload() = 0;
   virtual void send_payload() = 0;
   virtual bool writable() const = 0;
+  virtual bool should_yield() const { return false; }
   virtual void suspect() = 0;
   virtual void rest() = 0;
 

@@ -18,6 +18,9 @@ struct Leg {
   std::uint32_t sent = 0;
   std::uint32_t received = 0;
   std::uint32_t unanswered = 0;
+  // When the first of those came, and when it last sent an acknowledgement by itself.
+  Time unanswered_since;
+  Time answered_at;
   // Both ways, since there have been two.
   std::uint64_t carried = 0;
   // It has been one of two. The far side may never hear that the other has closed, and would then

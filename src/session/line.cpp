@@ -21,6 +21,20 @@ constexpr std::size_t kFirstFlight = 8;
 constexpr std::uint32_t kSomeRecords = 32;
 constexpr double kSlowRecordsPerSecond = 700;
 
+// Each acknowledgement takes a cell, so those of a hundred slow transfers fill a home's uplink.
+// While that is full they wait, for less than half of the least window.
+constexpr std::uint32_t kRecordsForHeldAck = 24;
+constexpr Duration kLongestAckHold = 4s;
+constexpr Duration kHeldAckPoll = 100ms;
+// Less than the gap between pings.
+constexpr Duration kPauseInTransfer = 1500ms;
+
+// Only in a transfer. A request or a ping would be taken for lost.
+bool ack_can_wait(const Leg& leg, Time now) {
+  return leg.received > kFirstFlight && leg.unanswered_since < leg.answered_at + kPauseInTransfer &&
+         leg.unanswered < kRecordsForHeldAck && now < leg.unanswered_since + kLongestAckHold;
+}
+
 // For counts that wrap.
 bool before(std::uint32_t first, std::uint32_t second) {
   return static_cast<std::int32_t>(first - second) < 0;
@@ -201,7 +215,10 @@ bool Line::accept(Leg& leg, const wire::SessionHeader& header, ByteSpan frames) 
   }
 
   ++leg.received, ++leg.carried;
-  if (++leg.unanswered == 1) send_within(kAckDelay);
+  if (++leg.unanswered == 1) {
+    leg.unanswered_since = scheduler_.now();
+    send_within(kAckDelay);
+  }
   if (leg.unanswered == kRecordsForEachAck) send_within(kBusyAckDelay);
   // A client that has moved does not yet know how far the host got.
   const bool repeat_owed = std::exchange(owed_repeat_, false) && header.number == 0;
@@ -311,6 +328,12 @@ void Line::repeat_late(Legs::Pair& pair) {
 bool Line::send_ack(Leg& leg) {
   if (leg.unanswered == 0) return true;
   if (!leg.carrier->writable()) return false;
+  const Time now = scheduler_.now();
+  if (leg.carrier->should_yield() && ack_can_wait(leg, now)) {
+    delay_.start(kHeldAckPoll, [this] { owner_.wake(); });
+    return false;
+  }
+  leg.answered_at = now;
   Outbox::Record nothing;
   leg.was_paired ? emit(leg, Kind::kStripeAck, leg.received, nothing)
                  : emit(leg, Kind::kAck, 0, nothing);

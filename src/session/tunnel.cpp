@@ -24,6 +24,7 @@ class CircuitCarrier final : public session::Carrier {
   MutableBytes next_payload() override { return circuit_->next_payload(); }
   void send_payload() override { circuit_->send_payload(); }
   bool writable() const override { return circuit_->writable(); }
+  bool should_yield() const override { return circuit_->should_yield(); }
   void suspect() override { circuit_->suspect(); }
   void rest() override { circuit_->rest(); }
 

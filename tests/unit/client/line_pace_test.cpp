@@ -31,12 +31,14 @@ struct LinePaceTest : testing::Test {
   Duration standing{};
   bool frozen = false;
   bool has_guard = true;
+  bool has_backlog = false;
   Time free_at;
   Duration longest_queue{};
   int echoes = 0;
   std::vector<std::size_t> begun;
   std::deque<Timer> timers;
-  LinePace pace{clock, [this](const auto& then) { return echo(then); }};
+  LinePace pace{clock, [this](const auto& then) { return echo(then); },
+                [this] { return has_backlog; }};
   std::deque<LinePace::Turn> turns;
 };
 
@@ -118,6 +120,20 @@ TEST_F(LinePaceTest, ALostEchoIsSentAgainAndATurnThatWasGivenUpNeverBegins) {
   frozen = false;
   clock.advance(2s);
   EXPECT_EQ(begun.size(), 9U);
+}
+
+TEST_F(LinePaceTest, NewVisitsWaitForCircuitsThatTheGuardHasRefusedAndSessionsDoNot) {
+  has_backlog = true;
+  start(6);
+  clock.advance(3s);
+  EXPECT_EQ(begun.size(), 0U);
+  EXPECT_EQ(echoes, 0);
+  start(1, true);
+  clock.advance(1s);
+  EXPECT_THAT(begun, testing::ElementsAre(7));
+  has_backlog = false;
+  clock.advance(1s);
+  EXPECT_EQ(begun.size(), 7U);
 }
 
 TEST_F(LinePaceTest, WithNoGuardNewVisitsBeginAndSessionsWait) {

@@ -20,6 +20,9 @@ void launch(Member& member, const typename Inside::Options& options) {
   });
 }
 
+// One of the scenario's that was killed.
+void launch_relay(const Cast& cast, Member& member, std::uint64_t bandwidth);
+
 inline void kill(Member& member) {
   const Acting acting(member.node);
   member.node.on = false;

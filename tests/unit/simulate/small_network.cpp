@@ -35,7 +35,7 @@ SmallNetwork::SmallNetwork(std::uint64_t seed, const std::string& line, bool rid
                            const std::string& hosts_line)
     : cast(Scenario::parse(fmt::format(kNetwork, hosts_line, line), "network"), seed) {
   const BuiltIn backend = [this](const auto&...) {
-    return std::make_unique<Talker>(kAnswerSize, at_host);
+    return std::make_unique<Talker>(answer_size, at_host);
   };
   const auto service = [&](const std::string& name, const Secret& key) {
     return ServiceConfig{
@@ -65,6 +65,18 @@ void SmallNetwork::call(const Secret& service, std::uint8_t identity,
     const Visitor who{{{identity}}, IdentityKey(service).public_key()};
     prepare(*calls.emplace_back(inside<Client>(client).connect({who, 80})));
   });
+}
+
+void SmallNetwork::hold_stream(const Secret& service, std::uint8_t identity) {
+  call(service, identity, [this](Call& call) {
+    call.on_open = [&] { call.attach(std::make_unique<Talker>(std::nullopt, at_client)); };
+  });
+}
+
+void SmallNetwork::record_hosts_guards(std::vector<std::string>& lines) {
+  host.node.on_log = [&lines](log::Level /*level*/, std::string_view line) {
+    if (line.starts_with("a guard")) lines.emplace_back(line);
+  };
 }
 
 Member& SmallNetwork::clients_guard(const Secret& service) {

@@ -7,41 +7,56 @@
 
 namespace lh::sim {
 
+class Talker;
+
 // What the applications at one end of some streams have seen.
 struct Heard {
   std::size_t bytes = 0;
   int open = 0;
+  std::list<Talker*> talkers;
 };
 
 // An application that takes all that comes, and sends that much before it ends its stream. With no
-// size it sends nothing, and stays.
+// size it sends only what it is told to, and stays.
 class Talker final : public Pipe {
  public:
-  Talker(std::optional<std::size_t> size, Heard& heard) : left_(size), heard_(heard) {
+  Talker(std::optional<std::size_t> size, Heard& heard)
+      : left_(size.value_or(0)), stays_(!size), heard_(heard) {
     ++heard_.open;
+    heard_.talkers.push_back(this);
   }
-  ~Talker() override { --heard_.open; }
+  ~Talker() override {
+    --heard_.open;
+    heard_.talkers.remove(this);
+  }
+
+  void say(std::size_t size) {
+    left_ += size;
+    if (readable_) std::exchange(readable_, nullptr)();
+  }
 
   Transfer read(MutableBytes into) override {
-    if (!left_) return {Transfer::kWouldBlock};
-    const std::size_t size = std::min(*left_, into.size());
+    if (left_ == 0 && stays_) return {Transfer::kWouldBlock};
+    const std::size_t size = std::min(left_, into.size());
     std::ranges::fill(into.first(size), 0);
-    *left_ -= size;
+    left_ -= size;
     return {size > 0 ? Transfer::kDone : Transfer::kEnded, size};
   }
   Transfer write(ByteSpan bytes) override {
     heard_.bytes += bytes.size();
     return {Transfer::kDone, bytes.size()};
   }
-  void when_readable(Task /*task*/) override {}
+  void when_readable(Task task) override { readable_ = std::move(task); }
   void when_writable(Task /*task*/) override {}
   void when_reset(Task /*task*/) override {}
   void shut_down_writing() override {}
   void finish() override {}
 
  private:
-  std::optional<std::size_t> left_;
+  std::size_t left_;
+  const bool stays_;
   Heard& heard_;
+  Task readable_;
 };
 
 // 24 relays, a host with two services that answer on port 80, a client, and room for one more node.
@@ -60,11 +75,16 @@ class SmallNetwork {
   // Each identity has a session of its own. `prepare` runs in the client, and sets the callbacks.
   void call(const Secret& service, std::uint8_t identity,
             const std::function<void(Call&)>& prepare);
+  // A call whose application takes the answer, and stays.
+  void hold_stream(const Secret& service, std::uint8_t identity);
+  // From now on `lines`, which must outlive this, gets what the host logs of them.
+  void record_hosts_guards(std::vector<std::string>& lines);
   Member& clients_guard(const Secret& service);
   Member& hosts_guard(const Secret& service);
 
   Random random{1};
   const std::array<Secret, 2> services{random.draw<Secret>(), random.draw<Secret>()};
+  std::optional<std::size_t> answer_size = kAnswerSize;
   Heard at_host;
   Heard at_client;
   Cast cast;

@@ -17,9 +17,7 @@ TEST(ThinHost, NeitherLoadsItsOwnLineNorLeavesItsGuard) {
   for (std::uint64_t seed = 1; seed <= setting("LH_SCHEDULES", 8); ++seed) {
     std::vector<std::string> log;
     SmallNetwork network(seed, "", false, "queue_ms = 200\n");
-    network.host.node.on_log = [&](log::Level /*level*/, std::string_view line) {
-      if (line.starts_with("a guard")) log.emplace_back(line);
-    };
+    network.record_hosts_guards(log);
     Machine& home = network.host.node.machine;
     network.call(network.services[0], 1, [&](Call& call) {
       call.on_open = [&] { call.attach(std::make_unique<Talker>(1 << 30, network.at_client)); };
@@ -40,13 +38,7 @@ TEST(ThinHost, ResumesItsSessionsBeforeItTakesNewVisitorsWhenItsGuardDies) {
     SmallNetwork network(seed, "", false, "queue_ms = 300\n");
     const Secret& service = network.services[0];
     std::uint8_t identity = 0;
-    for (; identity < kSessions; network.run_for(100ms)) {
-      network.call(service, identity++, [&](Call& call) {
-        call.on_open = [&] {
-          call.attach(std::make_unique<Talker>(std::nullopt, network.at_client));
-        };
-      });
-    }
+    for (; identity < kSessions; network.run_for(100ms)) network.hold_stream(service, identity++);
     network.run_for(20s);
     network.host.node.machine.set_line({.up_mbit = 0.256, .down_mbit = 4});
     network.run_for(10s);

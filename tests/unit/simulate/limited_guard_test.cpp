@@ -1,0 +1,47 @@
+// A guard keeps to a low `--bandwidth`, and one user's load fills that.
+#include <gmock/gmock.h>
+
+#include "small_network.h"
+#include "support/setting.h"
+
+namespace lh::sim {
+namespace {
+
+void limit(SmallNetwork& network, Member& guard, std::uint64_t bandwidth) {
+  kill(guard);
+  network.run_for(300ms);
+  launch_relay(network.cast, guard, bandwidth);
+  network.run_for(15s);
+}
+
+TEST(LimitedGuard, ASuddenCrowdAtAQuietHostDoesNotMoveIt) {
+  for (std::uint64_t seed = 1; seed <= setting("LH_SCHEDULES", 3); ++seed) {
+    std::vector<std::string> log;
+    SmallNetwork network(seed);
+    const Secret& service = network.services[0];
+    limit(network, network.hosts_guard(service), 150'000);
+    network.answer_size = 1 << 30;
+    network.record_hosts_guards(log);
+    for (std::uint8_t identity = 0; identity < 30; ++identity)
+      network.hold_stream(service, identity);
+    network.run_for(20s);
+    EXPECT_THAT(log, testing::IsEmpty()) << seed;
+  }
+}
+
+// It has room for about five visits a second, and is asked for eight.
+TEST(LimitedGuard, AClientThatAsksTooMuchStillUsesMostOfItsRoom) {
+  int served = 0;
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    SmallNetwork network(seed);
+    const Secret& service = network.services[0];
+    limit(network, network.clients_guard(service), 150'000);
+    for (std::uint8_t identity = 0; identity < 240; network.run_for(125ms))
+      network.call(service, identity++, [&](Call& call) { call.on_open = [&] { ++served; }; });
+    network.run_for(10s);
+  }
+  EXPECT_GT(served, 4 * 30 * 3.5);
+}
+
+}  // namespace
+}  // namespace lh::sim
