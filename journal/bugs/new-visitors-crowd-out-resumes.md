@@ -29,7 +29,8 @@ That costs part of a cell, and no join. From the start of `fixes1`, a resume doe
 **Left.**
 
 - Resumes still share the points' queues with new hellos, so a flood can keep one out.
-- The loss of a vanguard begins no rush.
+- The loss of a vanguard or of a client's guard begins no rush. A model tester lost 96 of 220 streams so: `ThinHost.NewVisitorsCanCrowdOutResumesWhenTheClientsGuardDies`.
+  A host cannot tell that from a visitor who breaks its own circuits, for whom each paid session would then shut out 16 others.
 - A flooder could [keep a rush going](flooder-keeps-a-rush-going.md).
 
 **Tests.** `ResumeRush.*`, `Instances.AResumeAwaitsTheJoinOfABusyOneThoughItsCallsAreToldBusy`, `ThinHost.ResumesItsSessionsBeforeItTakesNewVisitorsWhenItsGuardDies`.

@@ -15,6 +15,9 @@ which is what 0.3.0 promised for all, and 0.4.0 for small networks. Such a visit
 **Why not both.** At 8 s, a host that will go on at 11 s and one that is frozen for good have sent the same: nothing. `busy` at 8 s would be false of the second.
 The guard could tell a paused process from a dead machine, by TCP's acknowledgements, but to pass that on would let a visitor watch the host's link. It would not tell a pause from a freeze either.
 
+To confirm the connection at 8 s and deliver late would be a success without the host's word. So every answer at 8 s breaks some promise, and so does none.
+Likewise no visit can both meet a host that returns at 15 s and have its error within 15 s. And a killed host cannot be `offline` before its lease ends, since its points see the same of a live one that has lost its guard.
+
 **Left.** A host whose circuits all *break*, and which returns after 8 s, still fails those visits. It looks like one that was killed.
 
 **Tests.** `PausedHost.*`. Three tests of `VisitTest` and two rows of `Verdict.Table` now expect the longer wait.

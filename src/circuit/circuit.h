@@ -112,6 +112,7 @@ class Circuit final : Channel::Owner {
   bool backed_up() const;
   // The same with fewer, so that what can wait does so before any join has to.
   bool should_yield() const;
+  Time queued_since() const { return channel_->queued_since(); }
   // The request for its last hop has left this node, and only the reply is missing.
   bool awaits_last_reply() const {
     return steps_.size() == 1 && (finishing_ || (awaiting_reply_ && channel_->queued() == 0));

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "base/disk.h"
 #include "base/json.h"
 #include "circuit/courier.h"

@@ -20,7 +20,8 @@ constexpr Duration kBacklogPoll = 100ms;
 
 }  // namespace
 
-void LinePace::Turn::await(bool for_session, Task begin) {
+void LinePace::Turn::await(Work work, Task begin) {
+  const bool for_session = work != Work::kVisit;
   leave();
   if (!pace_.has_waiters() && (for_session || !pace_.has_backlog_())) {
     pace_.renew_batch();
@@ -30,7 +31,7 @@ void LinePace::Turn::await(bool for_session, Task begin) {
     }
   }
   begin_ = std::move(begin);
-  queue_ = for_session ? &pace_.for_sessions_ : &pace_.visits_;
+  queue_ = work == Work::kResume ? &pace_.resumes_ : for_session ? &pace_.lookups_ : &pace_.visits_;
   place_ = queue_->insert(for_session ? queue_->end() : queue_->begin(), this);
   if (!pace_.ask_.running()) pace_.ask_.start(0s, [&pace = pace_] { pace.ask(); });
 }
@@ -61,7 +62,7 @@ void LinePace::begin_first_of(std::list<Turn*>& queue) {
 
 void LinePace::ask() {
   if (!has_waiters()) return;
-  if (for_sessions_.empty() && has_backlog_()) {
+  if (!sessions_wait() && has_backlog_()) {
     // Or all that have waited would begin at once.
     batch_ = 1;
     return ask_.start(kBacklogPoll, [this] { ask(); });
@@ -82,7 +83,9 @@ void LinePace::hear(Duration queued) {
   begun_ = 0;
   batch_began_ = scheduler_.now();
   ask_.start(0s, [this] { ask(); });
-  while (begun_ < batch_ && !for_sessions_.empty()) begin_first_of(for_sessions_);
+  for (std::list<Turn*>* queue : {&resumes_, &lookups_}) {
+    while (begun_ < batch_ && !queue->empty()) begin_first_of(*queue);
+  }
   while (begun_ < batch_ && !visits_.empty() && !has_backlog_()) begin_first_of(visits_);
 }
 

@@ -21,6 +21,9 @@ class LinePace {
   LinePace(Scheduler& scheduler, Echo echo, std::function<bool()> has_backlog)
       : scheduler_(scheduler), echo_(std::move(echo)), has_backlog_(std::move(has_backlog)) {}
 
+  // In order of precedence. A session's streams go on without its lookup, but not without a resume.
+  enum class Work : std::uint8_t { kResume, kLookup, kVisit };
+
   // A place in the queue. Destroying it gives that up.
   class Turn {
    public:
@@ -29,9 +32,8 @@ class LinePace {
     Turn& operator=(const Turn&) = delete;
     ~Turn() { leave(); }
 
-    // `begin` may run at once. Work for sessions goes first, in order. Of new visits the newest
-    // goes first.
-    void await(bool for_session, Task begin);
+    // `begin` may run at once. Of new visits the newest goes first, and of other work the oldest.
+    void await(Work work, Task begin);
 
    private:
     friend class LinePace;
@@ -46,7 +48,8 @@ class LinePace {
  private:
   static constexpr std::size_t kFirstBatch = 8;
 
-  bool has_waiters() const { return !for_sessions_.empty() || !visits_.empty(); }
+  bool sessions_wait() const { return !resumes_.empty() || !lookups_.empty(); }
+  bool has_waiters() const { return sessions_wait() || !visits_.empty(); }
   void renew_batch();
   void begin_first_of(std::list<Turn*>& queue);
   void ask();
@@ -55,7 +58,8 @@ class LinePace {
   Scheduler& scheduler_;
   const Echo echo_;
   const std::function<bool()> has_backlog_;
-  std::list<Turn*> for_sessions_;
+  std::list<Turn*> resumes_;
+  std::list<Turn*> lookups_;
   std::list<Turn*> visits_;
   std::size_t batch_ = kFirstBatch;
   std::size_t begun_ = 0;

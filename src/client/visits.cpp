@@ -103,12 +103,13 @@ class Visits::Port final : public VisitPort {
     // Newer visits must not bury work that is under way. Among themselves the newest goes first, so
     // that in an overload those that are served have not waited.
     if (under_way_) {
+      const auto work = request_.resume ? LinePace::Work::kResume : LinePace::Work::kLookup;
       return ticket_.enter(Loop::kResumes, Intake::Ticket::Place::kLast,
-                           [this, begin = std::move(begin)] { turn_.await(true, begin); });
+                           [this, work, begin = std::move(begin)] { turn_.await(work, begin); });
     }
     const Task admit = [this, begin = std::move(begin)] { admission_.await(begin); };
     ticket_.enter(Loop::kVisits, Intake::Ticket::Place::kFirst,
-                  [this, admit] { turn_.await(false, admit); });
+                  [this, admit] { turn_.await(LinePace::Work::kVisit, admit); });
   }
 
   std::optional<Fetched> cached() override { return home_ ? home_ : remembered(); }

@@ -4,6 +4,7 @@
 
 #include "base/bytes.h"
 #include "base/callback.h"
+#include "base/time.h"
 
 namespace lh::session {
 
@@ -19,6 +20,7 @@ class Carrier {
   virtual void send_payload() = 0;
   virtual bool writable() const = 0;
   virtual bool should_yield() const { return false; }
+  virtual Time queued_since() const { return Time::max(); }
   virtual void suspect() = 0;
   virtual void rest() = 0;
 

@@ -21,6 +21,8 @@ struct Leg {
   // When the first of those came, and when it last sent an acknowledgement by itself.
   Time unanswered_since;
   Time answered_at;
+  // This node's line has lately been full.
+  Time sparing_until;
   // Both ways, since there have been two.
   std::uint64_t carried = 0;
   // It has been one of two. The far side may never hear that the other has closed, and would then

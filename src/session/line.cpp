@@ -25,14 +25,22 @@ constexpr double kSlowRecordsPerSecond = 700;
 // While that is full they wait, for less than half of the least window.
 constexpr std::uint32_t kRecordsForHeldAck = 24;
 constexpr Duration kLongestAckHold = 4s;
+// Afterwards they wait too, or they would keep the modem's queue full, which slows TCP the other
+// way. That wait is well within a client's patience.
+constexpr Duration kSparingLasts = 20s;
+constexpr Duration kSparingAckHold = 300ms;
 constexpr Duration kHeldAckPoll = 100ms;
 // Less than the gap between pings.
 constexpr Duration kPauseInTransfer = 1500ms;
 
 // Only in a transfer. A request or a ping would be taken for lost.
-bool ack_can_wait(const Leg& leg, Time now) {
+bool ack_can_wait(Leg& leg, Time now) {
+  const bool full = leg.carrier->should_yield();
+  if (full) leg.sparing_until = now + kSparingLasts;
+  if (now >= leg.sparing_until) return false;
+  const Duration longest = full ? kLongestAckHold : kSparingAckHold;
   return leg.received > kFirstFlight && leg.unanswered_since < leg.answered_at + kPauseInTransfer &&
-         leg.unanswered < kRecordsForHeldAck && now < leg.unanswered_since + kLongestAckHold;
+         leg.unanswered < kRecordsForHeldAck && now < leg.unanswered_since + longest;
 }
 
 // For counts that wrap.
@@ -329,7 +337,9 @@ bool Line::send_ack(Leg& leg) {
   if (leg.unanswered == 0) return true;
   if (!leg.carrier->writable()) return false;
   const Time now = scheduler_.now();
-  if (leg.carrier->should_yield() && ack_can_wait(leg, now)) {
+  // Hundreds would pile up on a full line, ahead of the next request.
+  const bool behind = leg.carrier->queued_since() < now - kHeldAckPoll;
+  if (behind || ack_can_wait(leg, now)) {
     delay_.start(kHeldAckPoll, [this] { owner_.wake(); });
     return false;
   }

@@ -25,6 +25,7 @@ class CircuitCarrier final : public session::Carrier {
   void send_payload() override { circuit_->send_payload(); }
   bool writable() const override { return circuit_->writable(); }
   bool should_yield() const override { return circuit_->should_yield(); }
+  Time queued_since() const override { return circuit_->queued_since(); }
   void suspect() override { circuit_->suspect(); }
   void rest() override { circuit_->rest(); }
 

@@ -7,12 +7,14 @@
 namespace lh {
 namespace {
 
+using Work = LinePace::Work;
+
 // A line that carries one visit's bytes in `cost`, and a guard 50 ms away.
 struct LinePaceTest : testing::Test {
-  void start(int count, bool for_session = false) {
+  void start(int count, Work work = Work::kVisit) {
     for (int i = 0; i < count; ++i) {
       LinePace::Turn& turn = turns.emplace_back(pace);
-      turn.await(for_session, [this, number = turns.size()] {
+      turn.await(work, [this, number = turns.size()] {
         free_at = std::max(free_at, clock.now()) + cost;
         longest_queue = std::max(longest_queue, free_at - clock.now());
         begun.push_back(number);
@@ -53,7 +55,7 @@ TEST_F(LinePaceTest, AFewVisitsAtATimeNeverWaitAndCostNoEcho) {
 
 TEST_F(LinePaceTest, AThinLineIsKeptBusyWithAShortQueue) {
   cost = 100ms;
-  start(200, true);
+  start(200, Work::kResume);
   clock.advance(23s);
   EXPECT_EQ(begun.size(), 200U);
   EXPECT_LE(longest_queue, 8 * cost);
@@ -93,7 +95,7 @@ TEST_F(LinePaceTest, AQueueThatOthersKeepFullIsAllowedFor) {
 TEST_F(LinePaceTest, SoIsOneThatEmptiesAndFillsAgain) {
   cost = 100ms;
   standing = 1s;
-  start(150, true);
+  start(150, Work::kResume);
   clock.advance(5s);
   standing = 0s;
   clock.advance(2s);
@@ -106,14 +108,24 @@ TEST_F(LinePaceTest, SessionsGoFirstInOrderAndThenTheNewestVisit) {
   start(8);
   begun.clear();
   start(2);
-  start(2, true);
+  start(2, Work::kResume);
   clock.advance(1s);
   EXPECT_THAT(begun, testing::ElementsAre(11, 12, 10, 9));
 }
 
+TEST_F(LinePaceTest, ResumesGoAheadOfSessionsLookups) {
+  start(8);
+  begun.clear();
+  start(1);
+  start(2, Work::kLookup);
+  start(1, Work::kResume);
+  clock.advance(1s);
+  EXPECT_THAT(begun, testing::ElementsAre(12, 10, 11, 9));
+}
+
 TEST_F(LinePaceTest, ALostEchoIsSentAgainAndATurnThatWasGivenUpNeverBegins) {
   frozen = true;
-  start(10, true);
+  start(10, Work::kResume);
   clock.advance(5s);
   EXPECT_EQ(begun.size(), 8U);
   turns.pop_back();
@@ -128,7 +140,7 @@ TEST_F(LinePaceTest, NewVisitsWaitForCircuitsThatTheGuardHasRefusedAndSessionsDo
   clock.advance(3s);
   EXPECT_EQ(begun.size(), 0U);
   EXPECT_EQ(echoes, 0);
-  start(1, true);
+  start(1, Work::kResume);
   clock.advance(1s);
   EXPECT_THAT(begun, testing::ElementsAre(7));
   has_backlog = false;
@@ -140,7 +152,7 @@ TEST_F(LinePaceTest, WithNoGuardNewVisitsBeginAndSessionsWait) {
   frozen = true;
   has_guard = false;
   start(20);
-  start(20, true);
+  start(20, Work::kResume);
   clock.advance(1s);
   EXPECT_EQ(begun.size(), 20U);
 }

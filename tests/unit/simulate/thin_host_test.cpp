@@ -1,5 +1,6 @@
 // A host's thin line is full, and its queue holds a few packets.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "small_network.h"
 #include "support/setting.h"
@@ -32,24 +33,37 @@ TEST(ThinHost, NeitherLoadsItsOwnLineNorLeavesItsGuard) {
   }
 }
 
-TEST(ThinHost, ResumesItsSessionsBeforeItTakesNewVisitorsWhenItsGuardDies) {
-  constexpr int kSessions = 60;
-  for (std::uint64_t seed = 1; seed <= setting("LH_SCHEDULES", 2); ++seed) {
-    SmallNetwork network(seed, "", false, "queue_ms = 300\n");
-    const Secret& service = network.services[0];
-    std::uint8_t identity = 0;
-    for (; identity < kSessions; network.run_for(100ms)) network.hold_stream(service, identity++);
-    network.run_for(20s);
-    network.host.node.machine.set_line({.up_mbit = 0.256, .down_mbit = 4});
-    network.run_for(10s);
-    ASSERT_EQ(network.at_client.open, kSessions) << seed;
+constexpr int kSessions = 60;
 
-    kill(network.hosts_guard(service));
-    for (; identity < UINT8_MAX; network.run_for(200ms))
-      network.call(service, identity++, [](Call& /*call*/) {});
-    network.run_for(60s);
-    EXPECT_EQ(network.at_client.open, kSessions) << seed;
-  }
+// New visitors keep coming after the death of that guard.
+int streams_left(Member& (SmallNetwork::*guard)(const Secret&), std::uint64_t seed) {
+  SmallNetwork network(seed, "", false, "queue_ms = 300\n");
+  const Secret& service = network.services[0];
+  std::uint8_t identity = 0;
+  for (; identity < kSessions; network.run_for(100ms)) network.hold_stream(service, identity++);
+  network.run_for(20s);
+  network.host.node.machine.set_line({.up_mbit = 0.256, .down_mbit = 4});
+  network.run_for(10s);
+  EXPECT_EQ(network.at_client.open, kSessions) << seed;
+
+  kill((network.*guard)(service));
+  for (; identity < UINT8_MAX; network.run_for(200ms))
+    network.call(service, identity++, [](Call& /*call*/) {});
+  network.run_for(60s);
+  return network.at_client.open;
+}
+
+TEST(ThinHost, ResumesItsSessionsBeforeItTakesNewVisitorsWhenItsGuardDies) {
+  for (std::uint64_t seed = 1; seed <= setting("LH_SCHEDULES", 2); ++seed)
+    EXPECT_EQ(streams_left(&SmallNetwork::hosts_guard, seed), kSessions) << seed;
+}
+
+// A known issue: the promise is expected to fail.
+TEST(ThinHost, NewVisitorsCanCrowdOutResumesWhenTheClientsGuardDies) {
+  int reset = 0;
+  for (std::uint64_t seed = 1; seed <= 12 && reset == 0; ++seed)
+    reset = kSessions - streams_left(&SmallNetwork::clients_guard, seed);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reset, 0), "reset");
 }
 
 }  // namespace
