@@ -11,6 +11,7 @@ from .errors import ClosedError
 
 NODE = 0
 """Stands for the node's own handle."""
+LONGEST_ENDING = 5
 _MOST_AT_ONCE = 64
 T = TypeVar("T")
 
@@ -20,10 +21,12 @@ class Events:
         self.loop = loop
         # For all its streams' reads.
         self.scratch = ctypes.create_string_buffer(256 << 10)
-        # The streams whose end waits behind bytes that the library has not yet taken.
+        # The streams whose end waits behind bytes that the library has not yet taken, or for TLS.
         self.ending: set[int] = set()
         # Those that were given their end and lost bytes, unless a flush has said so.
         self.lost: set[int] = set()
+        # The closing node will wait no longer for those that are ending.
+        self.is_overdue = False
         self.is_closed = False
         self._node = node
         self._descriptor = c.lh_node_descriptor(node)

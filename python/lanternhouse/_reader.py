@@ -1,11 +1,29 @@
-"""asyncio reads ahead into a buffer, and what waits there has not been read."""
+"""asyncio reads ahead into a buffer. What waits there has arrived, but has not been read."""
 
 import asyncio
 from collections.abc import Awaitable, Callable
 from typing import Any
 
+from .errors import ResetError
+
 
 class Reader(asyncio.StreamReader):
+    """Keeps a message that ended before a reset. `drain` still raises that, from `exception`."""
+
+    _eof: bool
+    _late_reset: ResetError | None = None
+
+    def set_exception(self, exc: Any) -> None:
+        if self._eof and isinstance(exc, ResetError):
+            self._late_reset = exc
+        else:
+            super().set_exception(exc)
+
+    def exception(self) -> Any:
+        return self._late_reset or super().exception()
+
+
+class ServiceReader(Reader):
     """Says when its application has taken all that it was fed, or is waiting for more."""
 
     _buffer: bytearray

@@ -10,12 +10,10 @@ from typing import Any
 
 from ._c import DialOptions, ListenOptions, NodeOptions, c
 from ._c import handle_from, port_number, string, text_from
-from ._events import NODE, Events
+from ._events import LONGEST_ENDING, NODE, Events
 from .errors import ClosedError, InDoubtError, ResetError
 from .listener import Admit, Listener
 from .transport import Streams, streams_of
-
-_LONGEST_ENDING = 5
 
 
 class Node:
@@ -69,9 +67,11 @@ class Node:
         ending = self._events.ending
         self._events.tell()
         with suppress(TimeoutError):
-            async with asyncio.timeout(_LONGEST_ENDING):
+            async with asyncio.timeout(LONGEST_ENDING):
                 for stream in list(ending):
                     await self._events.until(stream, lambda: stream not in ending)
+        self._events.is_overdue = True
+        self._events.tell()
         is_unfinished = bool(ending)
         self._events.stop()
         try:

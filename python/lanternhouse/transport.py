@@ -4,14 +4,16 @@ import asyncio
 import ctypes
 from asyncio.base_events import _SendfileFallbackProtocol  # type: ignore[attr-defined]
 from asyncio.constants import _SendfileMode
+from asyncio.protocols import _feed_data_to_buffered_proto  # type: ignore[attr-defined]
 from asyncio.sslproto import SSLProtocol
 from asyncio.transports import _FlowControlMixin
 from collections import deque
 from contextlib import ExitStack, suppress
 
+from . import _tls
 from ._c import AGAIN, c, count_from, text_from
-from ._events import Events
-from ._reader import Reader
+from ._events import LONGEST_ENDING, Events
+from ._reader import Reader, ServiceReader
 from .errors import ClosedError, DialError, InDoubtError, MisuseError, ResetError
 
 Streams = tuple[asyncio.StreamReader, asyncio.StreamWriter]
@@ -28,14 +30,19 @@ class Transport(_FlowControlMixin):
     _start_tls_compatible = True
     _sendfile_compatible = _SendfileMode.FALLBACK
 
-    def __init__(self, events: Events, handle: int, protocol: asyncio.Protocol) -> None:
+    def __init__(
+        self, events: Events, handle: int, protocol: asyncio.Protocol, of_service: bool
+    ) -> None:
         super().__init__({"key": text_from(c.lh_stream_key, handle) or None}, events.loop)
-        self._events, self._handle = events, handle
+        self._events, self._handle, self._of_service = events, handle, of_service
         self._protocol: asyncio.Protocol | asyncio.BufferedProtocol = protocol
         self._marked = 0
         self._has_begun = False
         self._unsent: deque[bytes] = deque()
         self._unsent_size = self._written = self._received = 0
+        # What is unsent of TLS's closing alert, once there is one. It does not count as written.
+        self._alert: bytes | None = None
+        self._linger: asyncio.TimerHandle | None = None
         self._error: Exception | None = None
         self._limits = (_HIGH_WATER // 4, _HIGH_WATER)
         self._reading_paused = self._protocol_paused = False
@@ -89,7 +96,12 @@ class Transport(_FlowControlMixin):
         if self._wrote_end:
             raise MisuseError("nothing can be written after write_eof")
         view = memoryview(data).cast("B")
-        if self._closing:
+        if (size := _tls.size_before_alert(self._protocol, view)) < len(view):
+            if self._alert is None:
+                self._alert = bytes(view[size:])
+            view = view[:size]
+        # TLS may close its transport while it still holds what a pause has kept back.
+        if self._lost or self._closing and not isinstance(self._protocol, SSLProtocol):
             self._written += len(view) if self._error else 0
             return
         self._unsent.extend(bytes(view[at : at + _BLOCK]) for at in range(0, len(view), _BLOCK))
@@ -127,6 +139,8 @@ class Transport(_FlowControlMixin):
         return self._closing
 
     def close(self) -> None:
+        if self._alert is not None and not self._closing:
+            self._linger = self._events.loop.call_later(LONGEST_ENDING, self._leave_alert)
         self._closing = True
         self._follow(receive=False)
         self._count_loss()
@@ -136,6 +150,8 @@ class Transport(_FlowControlMixin):
 
     def _force_close(self, error: Exception | None) -> None:
         self._lose(error)
+        # TLS may find a fault in the bytes that it was handed after a reset.
+        self._error = error or self._error
 
     async def flush(self) -> None:
         written = self._written
@@ -169,6 +185,8 @@ class Transport(_FlowControlMixin):
                 self._send()
             if receive and self._has_begun and self.is_reading():
                 self._receive()
+            if self._events.is_overdue:
+                self._excuse_alert()
             if self._events.is_closed:
                 # An error would hide what the reader holds of a whole message.
                 self._lose(None if self._read_end else ClosedError("the node has been closed"))
@@ -185,65 +203,117 @@ class Transport(_FlowControlMixin):
             self._unsent[0] = block[size:]
             if size == len(block):
                 self._unsent.popleft()
-        is_ending = self._is_tls_closing() or self._unsent and (self._closing or self._wrote_end)
+        if self._alert is not None:
+            is_ending = bool(self._unsent) or not self._deliver_alert()
+        else:
+            has_end = self._closing or self._wrote_end
+            is_ending = _tls.is_closing(self._protocol) or bool(self._unsent) and has_end
         (self._events.ending.add if is_ending else self._events.ending.discard)(self._handle)
         low, high = self._limits
         if self._protocol_paused != (self._unsent_size > (low if self._protocol_paused else high)):
             self._protocol_paused = paused = not self._protocol_paused
             self._protocol.pause_writing() if paused else self._protocol.resume_writing()
-        if self._closing and not self._unsent and not self._lost:
+        awaits_alert = is_ending and self._alert is not None
+        if self._closing and not (self._unsent or awaits_alert or self._lost):
             c.lh_close(self._handle)
             self._lose(None)
 
-    def _is_tls_closing(self) -> bool:
-        """TLS closes this transport only once its peer has answered."""
-        if not isinstance(self._protocol, SSLProtocol) or self._lost:
-            return False
-        inner = self._protocol._app_transport
-        return inner is not None and inner.is_closing()
+    def _deliver_alert(self) -> bool:
+        if self._alert:
+            # A host sees only whether all was read, so an unread alert would hide the rest's fate.
+            if not self._of_service and self._awaits_receipt():
+                return False
+            size = c.lh_write(self._handle, self._alert, len(self._alert), 0)
+            if size != AGAIN:
+                self._alert = self._alert[size:]
+            if self._alert:
+                return False
+            self._end()
+        return not self._awaits_receipt()
+
+    def _awaits_receipt(self) -> bool:
+        with suppress(InDoubtError):
+            return bool(c.lh_flush(self._handle, 0) == AGAIN)
+        return False
+
+    def _excuse_alert(self) -> None:
+        """The library would count an unread alert as a loss, unless we reset the stream."""
+        if self._alert is not None and count_from(c.lh_delivered, self._handle) >= self._written:
+            self.abort()
+
+    def _leave_alert(self) -> None:
+        with suppress(ClosedError):
+            self._excuse_alert()
+        alert, self._alert = self._alert, None
+        if alert and not self._lost:
+            self._unsent.append(alert)
+            self._unsent_size += len(alert)
+        self._follow()
 
     def _end(self) -> int:
         return int(c.lh_shutdown(self._handle))
 
     def _receive(self) -> None:
-        protocol, buffer = self._protocol, self._events.scratch
-        most = len(buffer)
-        if isinstance(protocol, asyncio.BufferedProtocol):
-            room = memoryview(protocol.get_buffer(-1)).cast("B")
-            most = min(most, len(room))
-        size = c.lh_read(self._handle, buffer, most, 0)
-        if size > 0:
-            self._received += size
-            data = ctypes.string_at(buffer, size)
-            if isinstance(protocol, asyncio.BufferedProtocol):
-                with room:
-                    room[:size] = data
-                protocol.buffer_updated(size)
-            else:
-                protocol.data_received(data)
-        elif size == 0:
+        most = _BLOCK
+        if isinstance(self._protocol, asyncio.BufferedProtocol):
+            most = memoryview(self._protocol.get_buffer(-1)).nbytes
+        if data := self._read(most):
+            self._received += len(data)
+            _feed(self._protocol, data)
+        elif data is not None:
             self._read_end = True
             if not self._protocol.eof_received():
                 self.close()
+
+    def _read(self, most: int = _BLOCK) -> bytes | None:
+        buffer = self._events.scratch
+        size = c.lh_read(self._handle, buffer, min(most, len(buffer)), 0)
+        return None if size == AGAIN else ctypes.string_at(buffer, size)
+
+    def _hand_over_rest(self) -> None:
+        """After a reset, even to a protocol that has paused. Raises unless the end came first."""
+        rest = b""
+        while data := self._read():
+            rest += data
+        protocol = self._protocol
+        if isinstance(protocol, _SendfileFallbackProtocol):
+            protocol = protocol._proto
+        if rest:
+            _feed(protocol, rest)
+        if data is not None and not self._read_end and isinstance(self._error, ResetError):
+            self._read_end = True
+            protocol.eof_received()
+        _tls.release_held(protocol)
 
     def _lose(self, error: Exception | None) -> None:
         if self._lost:
             return
         # After a loss, TLS does not pass its program's close on.
         has_ended = self._closing or self._wrote_end or isinstance(self._protocol, SSLProtocol)
+        wants_rest = isinstance(error, ResetError) and not self._closing
         self._lost = self._closing = True
         self._error = error
         self._events.ending.discard(self._handle)
         self._unsent.clear()
         self._unsent_size = 0
         self._watch.close()
+        if self._linger:
+            self._linger.cancel()
+        if wants_rest:
+            # The protocol is about to be told of an error anyway.
+            with suppress(Exception):
+                self._hand_over_rest()
         with suppress(ClosedError):
             self._delivered = count_from(c.lh_delivered, self._handle)
             c.lh_reset(self._handle)
         if has_ended:
             self._count_loss()
-        self._events.loop.call_soon(self._protocol.connection_lost, error)
+        self._events.loop.call_soon(self._tell_lost, self._protocol)
         self._events.tell(self._handle)
+
+    def _tell_lost(self, protocol: asyncio.BaseProtocol) -> None:
+        # It lingers only once TLS has closed in good order.
+        protocol.connection_lost(None if self._linger else self._error)
 
     def _count_loss(self) -> None:
         # The library itself judges the streams of a node that closes.
@@ -253,11 +323,18 @@ class Transport(_FlowControlMixin):
             self._events.lost.add(self._handle)
 
 
+def _feed(protocol: asyncio.Protocol | asyncio.BufferedProtocol, data: bytes) -> None:
+    if isinstance(protocol, asyncio.BufferedProtocol):
+        _feed_data_to_buffered_proto(protocol, data)
+    else:
+        protocol.data_received(data)
+
+
 def streams_of(events: Events, handle: int, of_service: bool = False) -> Streams:
-    reader = Reader() if of_service else asyncio.StreamReader()
+    reader = ServiceReader() if of_service else Reader()
     protocol = asyncio.StreamReaderProtocol(reader)
-    transport = Transport(events, handle, protocol)
-    if isinstance(reader, Reader):
+    transport = Transport(events, handle, protocol, of_service)
+    if isinstance(reader, ServiceReader):
         reader.on_caught_up = transport.mark_read
         transport.mark_read()
         # By this `start_tls` knows that it is the server. It is never called.

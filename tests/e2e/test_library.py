@@ -38,6 +38,16 @@ def test_a_closing_python_node_tells_whether_all_was_read(lab, network, check):
     python_check(lab.folder("app"), network.file, check)
 
 
+@pytest.mark.parametrize("unread", [0, 2])
+def test_a_closing_python_node_excuses_only_an_unread_tls_alert(lab, network, unread):
+    python_check(lab.folder("app"), network.file, "unread_alert", unread)
+
+
+@pytest.mark.parametrize("size, end", [(1000, "whole"), (300_000, "whole"), (300_000, "cut")])
+def test_a_failed_python_write_is_told_and_drops_no_whole_answer(lab, network, size, end):
+    python_check(lab.folder("app"), network.file, "late_write", size, end)
+
+
 def test_a_flush_keeps_up_with_a_writer_and_a_closing_node_sends_the_rest(lab, network):
     python_check(lab.folder("app"), network.file, "endings")
 

@@ -154,6 +154,18 @@ def test_a_continued_mirror_replaces_an_old_copy_and_keeps_a_right_one(
 
 
 @known_issue
+def test_a_mirror_replaces_a_cut_copy_that_has_kept_its_date(address, folder, home, fetch):
+    mirror = "lftp -c 'open {}; mirror . .'", f"http://{address}/"
+    assert fetch(*mirror) == 0
+    date = (copy := home / "report.pdf").stat().st_mtime
+    os.truncate(copy, 3)
+    os.utime(copy, (date, date))
+    status = fetch(*mirror)
+    with promised():
+        assert status != 0 or contents(home) == contents(folder)
+
+
+@known_issue
 def test_a_mirror_that_ignores_dates_replaces_a_copy_of_another_size(address, folder, home, fetch):
     (home / "report.pdf").write_bytes(b"old")
     status = fetch("lftp -c 'open {}; mirror --ignore-time . .'", f"http://{address}/")

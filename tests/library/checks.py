@@ -152,6 +152,56 @@ async def close_behind_tls():
         assert not await visitor.close()
 
 
+async def unread_alert(unread):
+    """The service takes TLS's bytes off the stream no further than it must."""
+    server, client = tls_contexts()
+    async with Node("a", "network.toml") as host, Node("b", "network.toml") as visitor:
+        listener = await listen(host)
+        _, writer = await dial(visitor, listener.address)
+        far_reader, far_writer = await listener.accept()
+        near, far = writer.transport, far_writer.transport
+        await asyncio.gather(far_writer.start_tls(server), writer.start_tls(client))
+        writer.write(b"order")
+        await far_reader.readexactly(5)
+        far.pause_reading()
+        writer.write(bytes(int(unread)))
+        writer.close()
+        if unread == "0":
+            # So that a slow machine has its receipt before the node's few seconds begin.
+            await near.flush()
+        assert await visitor.close() == (unread == "0")
+
+
+async def late_write(size, end):
+    """The service has left, and its visitor writes before it reads."""
+    answer = os.urandom(int(size))
+    async with Node("a", "network.toml") as host, Node("b", "network.toml") as visitor:
+        listener = await listen(host)
+        reader, writer = await dial(visitor, listener.address)
+        _, far_writer = await listener.accept()
+        far_writer.write(answer)
+        if end == "whole":
+            far_writer.write_eof()
+            await lanternhouse.flush(far_writer)
+        else:
+            await reader.readexactly(1)
+        far_writer.transport.abort()
+        with pytest.raises(ConnectionResetError):
+            for _ in range(1200):
+                writer.write(b".")
+                await writer.drain()
+                await asyncio.sleep(0.05)
+        if end == "whole":
+            assert await reader.read() == answer
+            writer.close()
+            assert not await visitor.close()
+        else:
+            with pytest.raises(lanternhouse.ResetError):
+                await reader.read()
+        with pytest.raises(lanternhouse.ResetError):
+            await lanternhouse.flush(writer)
+
+
 async def close_at_once():
     async def take(listener):
         reader, writer = await listener.accept()

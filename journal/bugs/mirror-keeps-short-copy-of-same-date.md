@@ -1,0 +1,19 @@
+# lftp's `mirror` keeps a cut copy that has kept its date
+
+**Found by** a model tester. It is new with [the fix for `mirror -c`](mirror-keeps-old-file.md), and still open.
+
+**How it showed.** A mirrored file was cut to 100 bytes and given its date back. The next `mirror` kept it, and exited 0. A cut transfer or a full disk does not cause that.
+
+**Cause.** `share` gives lftp no size, so it goes by the date alone.
+
+**Considered,** from the earlier runs and a 2001 version of lftp's `MirrorJob.cc`. Nothing new was built.
+
+| `share` gives | What is wrongly kept |
+|---|---|
+| No size, as now | A copy that was changed and given its date back. Any copy under `--ignore-time` |
+| The exact size | Under `-c`, an old copy of the same size with a later date, as one from an earlier `share` or from elsewhere may have |
+| The size, and a date in the future | The same, after an earlier `share` that drew a later date. Dates that always rise need the host's clock, which they would show, or a stored counter |
+
+The first stays. It takes a deliberate step, while the second takes only a common flag.
+
+**Test.** `test_a_mirror_replaces_a_cut_copy_that_has_kept_its_date` is expected to fail.
