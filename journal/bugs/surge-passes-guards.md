@@ -22,7 +22,7 @@ With six of seven seats frozen, 43 of 320 visits failed, against 10.
 What shows past the guard waits for the voted start of 0.4.1's fixes.
 
 **Cost.** A fifth of the relays that delay their pongs can make an honest middle seem full once in 60 times, where it was once in 600. A price lasts 15 s longer.
-Guards also ration sooner in a cut, which **serves fewer than 0.4.0 did**: `cut-packets` has 98.2 and 99.1% on seeds 4102 and 4103, against 99.2 and 99.95. That was seen only after the tuning.
+Guards also rationed sooner in a cut, which served fewer than 0.4.0 did: `cut-packets` has 98.2 and 99.1% on seeds 4102 and 4103, against 99.2 and 99.95. [The next entry](hedges-tip-a-full-network.md) mends that, and some of what is left below.
 
 ## Results
 

@@ -101,7 +101,14 @@ bool Circuit::await_passes() {
   const auto unpaid = std::ranges::find_if(
       trunks_, [](const auto& trunk) { return !trunk->purse().covers_fork(); });
   if (unpaid == trunks_.end()) return false;
-  (*unpaid)->purse().await(lifetime_, [this] { ask(); });
+  const bool priced = (*unpaid)->terms().effort > 0;
+  (*unpaid)->purse().await(lifetime_, [this, priced, since = context_.loop.now()] {
+    // A hedge, or more upkeep, would only wait behind this one for the same solver.
+    const Time now = context_.loop.now();
+    if (priced && now - since > context_.pace.calm_patience(1))
+      context_.strain.hold(path_[0], now, kStrainForLateness * (now - since));
+    ask();
+  });
   return true;
 }
 

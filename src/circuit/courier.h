@@ -25,6 +25,8 @@ class Courier {
   }
   // Its questions are owed an answer, so even in an overload it goes on trying other paths.
   virtual void insist() {}
+  // Nobody waits for its answers, so it is slow to try a second path.
+  virtual void relax() {}
   // When its first request left. Nothing while it still waits for a circuit.
   virtual std::optional<Time> set_out() const { return Time::min(); }
 };

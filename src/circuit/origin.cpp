@@ -97,6 +97,7 @@ Origin::Origin(Loop& loop, Options options)
     seclusions_.emplace_back(loop, random_, seclusion_of(options_.kind));
     CircuitContext& context = of_colour(contexts_, colour);
     context.yields = !host;
+    context.pace.in_crowd = [this] { return in_crowd(); };
     if (host) slow_guards_.emplace_back(context, colour, guards_);
     context.solvers = std::bind_front(&Origin::pass_solvers, this, colour);
     context.entrance = guards_.uses_bridges() ? 1 : 0;

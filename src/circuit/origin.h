@@ -139,6 +139,11 @@ class Origin {
   Duration patience(Colour colour, double round_trips) const {
     return of_colour(contexts_, colour).pace.patience(round_trips);
   }
+  Duration measured_patience(Colour colour, double round_trips) const {
+    return of_colour(contexts_, colour).pace.measured_patience(round_trips);
+  }
+  // See Pace::in_crowd.
+  bool in_crowd() const { return spread() >= kCrowdedSpread && roster_.has_fixes(); }
   // With the guard that is in use. It is started if need be, and null while no guard answers.
   std::shared_ptr<Trunk> guard_trunk(Colour colour);
   // See GuardWatch::lost_at.

@@ -12,6 +12,8 @@ constexpr int kSamplesRemembered = 24;
 constexpr Duration kSlack = 80ms;
 constexpr Duration kMostPatience = 5s;
 constexpr Duration kJitter = 60ms;
+// On each link. Guards let such a queue stand, and hedges at a shorter one would fill the network.
+constexpr Duration kQueueInCrowd = 80ms;
 constexpr Duration kMostLag = 2s;
 constexpr double kHedgesPerSecond = 8;
 constexpr Duration kPauseAfterRegret = 2s;
@@ -44,6 +46,11 @@ void Pace::note_first_hop(Duration excess) {
 
 Duration Pace::usual(double round_trips) const {
   return own_.mean + scaled(others_.mean, std::max(round_trips - 1, 0.0));
+}
+
+Duration Pace::patience(double round_trips) const {
+  const Duration queue = in_crowd() ? std::max(lag(), kQueueInCrowd) : lag();
+  return calm_patience(round_trips) + scaled(queue, round_trips);
 }
 
 Duration Pace::calm_patience(double round_trips) const {

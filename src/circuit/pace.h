@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 
 #include "base/rate.h"
 #include "base/scheduler.h"
@@ -19,6 +20,10 @@ class Pace {
 
   explicit Pace(const Scheduler& clock) : clock_(clock) {}
 
+  // Whether this is one of a large network's clients. Each has too few circuits to learn of a
+  // queue, or to use up a budget of hedges, so it always allows for one.
+  std::function<bool()> in_crowd = [] { return false; };
+
   // A handshake with the hop at `position` took that long.
   void record(std::size_t position, Duration taken);
   // The guard has answered or refused a first hop, that much later than its link's quickest pong.
@@ -26,7 +31,9 @@ class Pace {
 
   // The usual time for a step of that many link round trips, and a time that it seldom exceeds.
   Duration usual(double round_trips) const;
-  Duration patience(double round_trips) const {
+  Duration patience(double round_trips) const;
+  // Without a crowd's allowance for a queue.
+  Duration measured_patience(double round_trips) const {
     return calm_patience(round_trips) + scaled(lag(), round_trips);
   }
   Duration calm_patience(double round_trips) const;

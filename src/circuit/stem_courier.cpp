@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kAnswerLimit = 10s;
 constexpr Duration kStemPoll = 1500ms;
 constexpr Duration kInsistAfter = 2s;
+// A late answer is likelier in the queue of a full seat than lost, and a hedge would join it there.
+constexpr int kRelaxedPatiences = 5;
 constexpr int kMostRoutes = 6;
 constexpr int kMostMisses = 3;
 
@@ -78,11 +80,15 @@ void StemCourier::await_answer(const Route& route) {
   const bool reserves =
       std::ranges::any_of(questions_, [](const auto& asked) { return asked.second.in_reserve; });
   const Duration more = origin_.patience(colour_, 5) - origin_.patience(colour_, 4);
-  hedge_.start(route.stem->patience(1) + (reserves ? more : 0s), [this] { hedge(); });
+  const Duration patience = route.stem->patience(1) + (reserves ? more : 0s);
+  hedge_.start(patience, [this, patience] {
+    relaxed_ ? hedge_.start((kRelaxedPatiences - 1) * patience, [this] { hedge(); }) : hedge();
+  });
 }
 
 void StemCourier::add_route(bool sparing) {
-  if (!origin_.can_spare_stem(colour_)) {
+  // Joins must not keep a service from publishing what its visitors are waiting for.
+  if ((relaxed_ || !origin_.roster().has_fixes()) && !origin_.can_spare_stem(colour_)) {
     return await_stem_.start(origin_.random().between(kStemPoll / 3, kStemPoll), [this] {
       if (!questions_.empty()) add_route();
     });

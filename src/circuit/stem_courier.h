@@ -19,6 +19,7 @@ class StemCourier final : public Courier {
   void ask_in_reserve(const NodeId& directory, Bytes request, Answered done) override;
   std::optional<Time> set_out() const override { return set_out_; }
   void insist() override { insists_ = true; }
+  void relax() override { relaxed_ = true; }
 
  private:
   struct Question {
@@ -87,6 +88,7 @@ class StemCourier final : public Courier {
   int routes_tried_ = 0;
   std::optional<Time> set_out_;
   bool insists_ = false;
+  bool relaxed_ = false;
   Timer hedge_;
   Timer await_stem_;
   Timer release_;

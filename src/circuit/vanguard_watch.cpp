@@ -12,6 +12,9 @@ constexpr Duration kSlack = 200ms;
 // Leaves time to find a standby and mend the points within 5 s of a cut.
 constexpr Duration kHeartbeat = wire::kLongestPulseGap + 250ms;
 constexpr Duration kQuietAfter = 15min;
+// Where relays are nearly full every client has an overdue step, and a probe is the dearest of
+// handshakes. So in a large network they spare a vanguard that the step before came through.
+constexpr Duration kTrustInCrowd = 2s;
 constexpr Duration kIdleLife = 10s;
 constexpr Duration kFirstPause = 1s;
 
@@ -53,7 +56,8 @@ bool VanguardWatch::all_silent(const NodeId& guard) const {
 }
 
 void VanguardWatch::check(const PinPair& pair) {
-  const Time lately = context_.loop.now() - context_.pace.usual(2);
+  const Time lately = context_.loop.now() - context_.pace.usual(2) -
+                      (context_.pace.in_crowd() ? kTrustInCrowd : 0s);
   // The caller may be the pair's own probe, which `ask` would destroy if the pair is unpinned.
   if (context_.vanguards[pair].heard < lately && !is_silent(pair) && is_pinned(pair)) ask(pair);
 }

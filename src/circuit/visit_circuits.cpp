@@ -9,12 +9,18 @@ constexpr int kMostForks = 3;
 
 }  // namespace
 
+// A new trunk doubles the cost of a try. A setback says nothing against the vanguard under strain,
+// and little if it has been heard since. But a thin line is strained for good, and a vanguard may
+// be slow, so one gets only a few tries.
+bool VisitCircuits::keeps_trunk() {
+  if (!trunk_ || trunk_works_) return trunk_ != nullptr;
+  if (origin_.strained(colour_)) return ++tries_in_strain_ % (kMostForks + 1) != 0;
+  return origin_.in_crowd() && trunk_->vanguard_heard() > std::exchange(trunk_taken_, Time::max());
+}
+
 std::unique_ptr<Circuit> VisitCircuits::take_from_stock(const NodeId& unwanted_end) {
   OfferedRelays& middles = offered_->middles;
-  // Under strain a setback says nothing against the vanguard, and a new trunk doubles the cost.
-  // But a thin line is strained for good, so one vanguard gets only a few tries.
-  if (trunk_ &&
-      (trunk_works_ || (origin_.strained(colour_) && ++tries_in_strain_ % (kMostForks + 1) != 0))) {
+  if (keeps_trunk()) {
     auto forked = origin_.fork(colour_, trunk_, wire::Forward{},
                                middles.again(origin_.settled(), unwanted_end));
     if (forked && forked->last_hop() != unwanted_end) {
@@ -24,6 +30,7 @@ std::unique_ptr<Circuit> VisitCircuits::take_from_stock(const NodeId& unwanted_e
   }
   Stem stem = origin_.stem(colour_, unwanted_end, trunk_ ? trunk_->path()[1] : NodeId{});
   trunk_ = std::move(stem.trunk);
+  trunk_taken_ = origin_.loop().now();
   if (!trunk_) return std::move(stem.circuit);
   // The stem's own middle then carries nothing, and only its trunk is used.
   if (const RelayInfo* again = middles.again(origin_.settled(), unwanted_end)) {

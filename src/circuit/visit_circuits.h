@@ -54,6 +54,7 @@ class VisitCircuits {
     int forks = 0;
   };
 
+  bool keeps_trunk();
   std::unique_ptr<Circuit> take_from_stock(const NodeId& unwanted_end);
   void fork(Spare& spare, const RelayInfo* relay = nullptr);
   void hold(Spare& spare, std::unique_ptr<Circuit> circuit);
@@ -65,6 +66,8 @@ class VisitCircuits {
   const std::shared_ptr<Offered> offered_;
   // That of the newest stem from the stock.
   std::shared_ptr<Trunk> trunk_;
+  // Time::max() once it has had its chance of a second try.
+  Time trunk_taken_{};
   Spare stem_;
   Spare meeting_;
   // `stem_` is for the lookup.

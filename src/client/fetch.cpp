@@ -22,7 +22,7 @@ void Fetch::look_up() {
   const Duration waited = visits_.origin().loop().now() - began_;
   if (visits_.origin().too_old()) return on_failed({Fault::kUpgrade});
   if (waited > kLatestStart) return on_failed({Fault::kTimeout, visits_.trouble()});
-  if (!visits_.ready(service_)) return timer_.start(kReadyPoll, [this] { look_up(); });
+  if (!visits_.get_ready(service_)) return timer_.start(kReadyPoll, [this] { look_up(); });
   lookup_ = visits_.look_up({.service = service_,
                              .purpose = Lookup::Purpose::kFetch,
                              .floor = floor(),

@@ -82,7 +82,9 @@ void KeyWatch::ask(std::optional<Period> period) {
     if (hint.period == descriptor_->period || lists_instance(hint)) renew();
   };
   port_->await_turn([this, period, take_hint] {
-    port_->look_up(true, take_hint, std::bind_front(&KeyWatch::answered, this, period));
+    // A first lookup only stands in for the visit's own, which the meeting has cut short.
+    const bool quorum = confirmed_at_ || failures_ > 0 || !network_.has_fixes();
+    port_->look_up(quorum, take_hint, std::bind_front(&KeyWatch::answered, this, period));
   });
 }
 

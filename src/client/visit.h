@@ -26,6 +26,8 @@ class VisitPort {
   // Whether the application's request has left, as early data.
   virtual bool has_sent_request() { return false; }
   virtual Duration patience(double round_trips) = 0;
+  // See Pace::measured_patience.
+  virtual Duration measured_patience(double round_trips) { return patience(round_trips); }
   virtual bool may_hedge() = 0;
   // Whether relays are refusing this client's circuits for lack of time.
   virtual bool overloaded() = 0;

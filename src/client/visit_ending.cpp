@@ -23,7 +23,7 @@ const Evidence& Visit::evidence() {
     evidence_.points->push_back({Setback::kWithdrawn, evidence_.started, Time::max()});
   evidence_.overloaded = port_->overloaded();
   evidence_.was_overloaded |= evidence_.overloaded && !evidence_.queued;
-  evidence_.patience = std::max(evidence_.patience, port_->patience(kToPoint));
+  evidence_.patience = std::max(evidence_.patience, port_->measured_patience(kToPoint));
   evidence_.has_fixes = port_->has_fixes();
   evidence_.held = ride_timer_.running() || std::ranges::any_of(tries_, &Try::reached_point);
   const auto awaited = [](const Try& it) { return it.reached_point && it.expiry.running(); };

@@ -66,19 +66,19 @@ class Visits::Port final : public VisitPort {
   }
 
   void use_for_lookups(std::optional<Period> period) {
-    under_way_ = true;
+    under_way_ = for_lookups_ = true;
     period_ = period;
   }
 
-  bool ready() override {
-    if (!visits_.ready(visitor_.service)) visits_.origin_.hurry(colour());
-    return visits_.ready(visitor_.service);
-  }
+  bool ready() override { return visits_.get_ready(visitor_.service); }
   std::string trouble() override { return visits_.trouble(); }
   bool too_old() override { return visits_.origin().too_old().has_value(); }
   bool has_sent_request() override { return request_.early && !request_.early->sent().empty(); }
   Duration patience(double round_trips) override {
     return visits_.origin_.patience(colour(), round_trips);
+  }
+  Duration measured_patience(double round_trips) override {
+    return visits_.origin_.measured_patience(colour(), round_trips);
   }
   bool may_hedge() override { return visits_.origin_.may_hedge(colour()); }
   bool strained() override { return visits_.origin_.strained(colour()); }
@@ -133,9 +133,10 @@ class Visits::Port final : public VisitPort {
   void look_up(bool quorum, std::function<void(const Fetched&)> on_hint,
                std::function<void(LookupResult::Outcome)> on_done) override {
     // A ride's stem can go to only one seat. What a poll finds seldom has other keys.
-    const auto purpose = quorum               ? Lookup::Purpose::kVisit
-                         : first_ || cached() ? Lookup::Purpose::kPoll
-                                              : Lookup::Purpose::kHint;
+    const bool one_seat = !for_lookups_ && (first_ || cached());
+    const auto purpose = quorum     ? Lookup::Purpose::kVisit
+                         : one_seat ? Lookup::Purpose::kPoll
+                                    : Lookup::Purpose::kHint;
     lookup_ = visits_.look_up({.service = visitor_.service,
                                .purpose = purpose,
                                .client_key = request_.client_key,
@@ -219,6 +220,7 @@ class Visits::Port final : public VisitPort {
   std::optional<Fetched> home_;
   Introducer::Request request_;
   bool under_way_ = request_.resume.has_value();
+  bool for_lookups_ = false;
   std::optional<Period> period_;
   LinePace::Turn turn_;
   Intake::Ticket ticket_;
@@ -294,6 +296,7 @@ std::unique_ptr<Lookup> Visits::look_up(Lookup::Request request, Origin::StemSou
   const Colour colour = other(colour_of(request.service));
   const bool reserves = !request.needs_quorum();
   request.patience = origin_.patience(colour, kToDirectory + (reserves ? 1 : 0));
+  request.in_crowd = origin_.in_crowd();
   request.may_hedge = [this, colour] { return origin_.may_hedge(colour); };
   auto courier = passenger ? std::make_unique<StemCourier>(origin_, colour, std::move(stems),
                                                            std::move(passenger))
@@ -306,6 +309,11 @@ std::unique_ptr<Lookup> Visits::look_up(Lookup::Request request, Origin::StemSou
 
 bool Visits::ready(const ServiceKey& service) const {
   return ready_.at(static_cast<std::size_t>(other(colour_of(service))));
+}
+
+bool Visits::get_ready(const ServiceKey& service) {
+  if (!ready(service)) origin_.hurry(other(colour_of(service)));
+  return ready(service);
 }
 
 std::string Visits::trouble() {

@@ -55,6 +55,8 @@ class Visits {
   // Whether the client has joined the network behind the guard that visits to this service take.
   // It stays true through later trouble.
   bool ready(const ServiceKey& service) const;
+  // The same for one who waits, so a client that is resting before its dials makes them now.
+  bool get_ready(const ServiceKey& service);
   void mark_ready(Colour colour) { ready_.at(static_cast<std::size_t>(colour)) = true; }
   // What is wrong at this end, in whole sentences. Usually nothing.
   std::string trouble();

@@ -5,7 +5,9 @@
 #include <nlohmann/json.hpp>
 #include <utility>
 
+#include "circuit/pace.h"
 #include "directory/backoff.h"
+#include "feed/follower.h"
 #include "roster/settled_roster.h"
 #include "wire/codec.h"
 
@@ -145,9 +147,17 @@ void Publication::step() {
   if (may_confirm) wake = std::min(wake, started_ + kStemsKept);
   for (Holder& holder : holders_) {
     if (!holder.waiting && (!may_confirm || !holder.holding)) holder.courier.reset();
+    if (holder.courier && can_wait()) holder.courier->relax();
   }
   timer_.start_at(std::min(wake, audit_at_), [this] { step(); });
   on_progress();
+}
+
+// No visitor depends on the requests that are left, or will until a later period.
+bool Publication::can_wait() const {
+  const RosterView& view = context_.rings.view();
+  const WallTime begins = context_.rings.calendar().start(seating_.arc.ring.period);
+  return view.has_fixes() && (view.now() < begins || has_quorum());
 }
 
 void Publication::follow_roster() {
@@ -207,11 +217,16 @@ Time Publication::offer_to_seats() {
     const bool required = !acknowledgement_ && seating_.binding;
     // It may have come back since the roster called it down, so it is tried if it is needed.
     if (rings.is_down(seat.id)) {
-      if (std::cmp_greater_equal(live, seating_.write_quorum()) && !(required && settled_))
-        continue;
+      one.passed_over =
+          std::cmp_greater_equal(live, seating_.write_quorum()) && !(required && settled_);
+      if (one.passed_over) continue;
     } else if (std::exchange(one.was_down, false)) {
       one.again_at = {};
       one.tries = 1;
+    }
+    if (const Time rested = rest_after_return(one); rested > context_.scheduler.now()) {
+      wake = std::min(wake, rested);
+      continue;
     }
     // Once it is acknowledged, an unsure seat is asked a few more times, and then only while there
     // is no quorum.
@@ -221,6 +236,17 @@ Time Publication::offer_to_seats() {
     if (!one.holding || (wanted && !counts(one))) wake = std::min(wake, offer(one));
   }
   return wake;
+}
+
+// A seat that returns copies the others. In a large network, every host would send it all that it
+// has missed at that same moment.
+Time Publication::rest_after_return(Holder& holder) {
+  const RosterView& view = context_.rings.view();
+  if (std::exchange(holder.passed_over, false) && view.has_fixes()) {
+    if (const Duration spread = idle_spread(*view.current()); spread >= kCrowdedSpread)
+      holder.rests_until = context_.scheduler.now() + context_.random.between(0s, spread);
+  }
+  return has_quorum() && !holder.holding ? holder.rests_until : Time::min();
 }
 
 Time Publication::offer_to_spares() {
@@ -318,14 +344,14 @@ void Publication::ask(Holder& holder, const wire::DirectoryRequest& request) {
   holder.turn.reset();
   Task send = [this, &holder, encoded = wire::encode(request)] {
     if (!holder.courier) holder.courier = context_.courier();
+    if (can_wait()) holder.courier->relax();
     holder.courier->ask(holder.id, encoded,
                         [this, &holder, asked = context_.scheduler.now()](
                             const std::optional<Bytes>& bytes) { take(holder, asked, bytes); });
   };
   // The first try has had its turn as a whole.
   if (!settled_) return send();
-  const bool urgent = !acknowledgement_ || votes() < seating_.quorum();
-  holder.turn = std::make_unique<Turnstile::Turn>(context_.repairs, urgent, std::move(send));
+  holder.turn = std::make_unique<Turnstile::Turn>(context_.repairs, !has_quorum(), std::move(send));
 }
 
 void Publication::take(Holder& holder, Time asked, const std::optional<Bytes>& bytes) {
@@ -336,7 +362,9 @@ void Publication::take(Holder& holder, Time asked, const std::optional<Bytes>& b
   if (holding != nullptr && holding->digest == digest_) holder.holding = *holding;
   // Silence does not show that it lost anything, and its next answer names its process.
   if (context_.rings.view().has_fixes() ? reply && !holder.holding : !before) holder.lease = {};
-  if (holder.holding) holder.lease.renew(holder.holding->process, asked, context_.scheduler.now());
+  // A wait for the stem must not use the lease up, or every seat would have to confirm.
+  const Time left = std::max(asked, holder.courier->set_out().value_or(asked));
+  if (holder.holding) holder.lease.renew(holder.holding->process, left, context_.scheduler.now());
   landed_ |= holder.holding.has_value();
   holder.declined = declined != nullptr ? std::optional(*declined) : std::nullopt;
   const auto* toll = reply ? std::get_if<wire::Toll>(&*reply) : nullptr;
@@ -351,9 +379,8 @@ void Publication::take(Holder& holder, Time asked, const std::optional<Bytes>& b
       seating_.has(holder.id) && seating_.binding ? counts(holder) : holder.holding.has_value();
   holder.tries = done ? 0 : holder.tries + 1;
   holder.was_down = !reply && context_.rings.is_known_down(holder.id);
-  const bool can_wait = context_.rings.view().has_fixes() && !reply && acknowledgement_ &&
-                        votes() >= seating_.quorum();
-  const unsigned more = holder.was_down ? kTriesInDownMark : can_wait ? kTriesInSilence : 0;
+  const bool unneeded = !reply && can_wait();
+  const unsigned more = holder.was_down ? kTriesInDownMark : unneeded ? kTriesInSilence : 0;
   holder.again_at =
       context_.scheduler.now() +
       pause_after(holder.tries + more,

@@ -88,6 +88,9 @@ class Publication {
     Lease lease;
     // The roster had it down when it last failed.
     bool was_down = false;
+    // It is down and not needed, and how long it is then left alone while there is a quorum.
+    bool passed_over = false;
+    Time rests_until{};
     std::optional<wire::Declined> declined;
     puzzle::Effort toll = 0;
   };
@@ -96,8 +99,10 @@ class Publication {
   void await_settling();
   void step_soon();
   void step();
+  bool can_wait() const;
   void follow_roster();
   Time offer_to_seats();
+  Time rest_after_return(Holder& holder);
   Time offer_to_spares();
   Time offer(Holder& holder);
   void acknowledge();
@@ -113,6 +118,7 @@ class Publication {
   std::size_t working_seats() const;
   bool short_of_seats() const { return working_seats() < seating_.k; }
   std::size_t votes() const;
+  bool has_quorum() const { return acknowledgement_ && votes() >= seating_.quorum(); }
   wire::PutDescriptor put() const;
   wire::AuditDescriptor audit_request() const { return {seating_.arc.ring, key_}; }
 

@@ -101,6 +101,8 @@ void Publisher::review() {
     if (volume.publication && volume.revision <= context_.rings.revision_base(period))
       queue(period, volume);
     if (volume.publication) volume.publication->review();
+    if (volume.turn && volume.queued && volume.queued < rank_of(period, volume))
+      queue(period, volume);
   }
   report_soon();
   if (!contents_) return;
@@ -125,18 +127,24 @@ void Publisher::plan(Period period, Volume& volume, bool in_use) {
   volume.wait.start_at(*volume.moment, [this, period, &volume] { queue(period, volume); });
 }
 
+// A service is `not_found` until some descriptor of the present period has landed.
+Turnstile::Rank Publisher::rank_of(Period period, const Volume& volume) const {
+  if (!waiters_.empty()) return Turnstile::Rank{2};
+  return volume.held == 0 && period <= current_period() ? Turnstile::Rank{1} : Turnstile::Rank{0};
+}
+
 void Publisher::queue(Period period, Volume& volume) {
   if (std::exchange(volume.moment, std::nullopt)) volume.wait.stop();
   volume.publication.reset();
-  const bool urgent = !waiters_.empty();
-  if (volume.turn && !urgent && volume.queued) return;
-  volume.queued = true;
+  const Turnstile::Rank rank = rank_of(period, volume);
+  if (volume.turn && waiters_.empty() && volume.queued >= rank) return;
+  volume.queued = rank;
   volume.turn = std::make_unique<Turnstile::Turn>(
-      pool_.first_tries(), urgent, [this, period, &volume] { begin(period, volume); });
+      pool_.first_tries(), rank, [this, period, &volume] { begin(period, volume); });
 }
 
 void Publisher::begin(Period period, Volume& volume) {
-  volume.queued = false;
+  volume.queued.reset();
   if (!options_.may_revise()) {
     volume.turn.reset();
     volume.publication.reset();

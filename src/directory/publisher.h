@@ -93,7 +93,7 @@ class Publisher {
     unsigned bids = 0;
     Time first_bid{};
     bool has_key = true;
-    bool queued = false;
+    std::optional<Turnstile::Rank> queued;
     // While it waits for its moment to be published ahead.
     std::optional<Time> moment;
     // It waits for its moment, a key or the next bid; then for its turn; then it has a publication.
@@ -110,6 +110,7 @@ class Publisher {
   void review();
   void plan(Period period, Volume& volume, bool in_use);
   void revise();
+  Turnstile::Rank rank_of(Period period, const Volume& volume) const;
   void queue(Period period, Volume& volume);
   void begin(Period period, Volume& volume);
   void send(Period period, Volume& volume, Bytes descriptor);

@@ -101,8 +101,11 @@ Time Search::step() {
   // The newest roster may know of seats that have come back, or have taken others' places.
   if ((weak || troubled) && rings.unsettle()) return step();
   const Time overdue = slow + kWaitWithoutHedge;
+  // Where relays are nearly full many lookups are slow, and to ask every seat would fill them.
+  const Time widens = context_.request.in_crowd ? very_slow : slow;
   widened_ = widened_ || context_.request.purpose == LookupRequest::Purpose::kFetch ||
-             now >= overdue || (now >= slow && context_.request.may_hedge());
+             now >= overdue || (now >= widens && context_.request.may_hedge());
+  const Time next_seats = ask_past_slow_seats(before);
   const bool set_back = context_.has_fixes ? too_few : before.setbacks > 0;
   Time wake = ask_seats(before, widened_ || set_back || weak);
   const Time next_hedge = despair(weak, troubled);
@@ -127,8 +130,22 @@ Time Search::step() {
     final ? end(LookupResult::Outcome::kSeatsDown) : give_up();
     return Time::max();
   }
-  if (!widened_) wake = std::min(wake, overdue);
+  if (!widened_) wake = std::min({wake, overdue, next_seats});
   return std::min(wake, now >= very_slow ? next_hedge : now < slow ? slow : very_slow);
+}
+
+// Once, it asks as many more seats as it lacks. Returns when that is due. Until one has answered,
+// the delay is likelier the stem's, which the courier hedges.
+Time Search::ask_past_slow_seats(const Tally& tally) {
+  if (widened_ || !context_.request.in_crowd || slow_seats_ > 0 || tally.votes == 0)
+    return Time::max();
+  const Duration patience = context_.request.patience;
+  // A visit that meets its host before a second seat has answered needs a whole new lookup.
+  const bool races_visit = votes_wanted() < quorum();
+  const Time due = races_visit ? hinted_at_ + patience / 5 : asked_since() + patience;
+  if (context_.scheduler.now() < due) return due;
+  if (races_visit || context_.request.may_hedge()) slow_seats_ = votes_wanted() - tally.votes;
+  return Time::max();
 }
 
 // The wait for a circuit says nothing against the seats. Only a long one counts, since a newer
@@ -204,7 +221,8 @@ Time Search::ask_seats(Tally tally, bool all) {
          (standing->generation == generation() && !persistent()))) {
       continue;
     }
-    if (!all && (tally.votes + tally.waiting >= votes_wanted() || context_.rings.is_down(seat)))
+    if (!all && (tally.votes + tally.waiting >= votes_wanted() + slow_seats_ ||
+                 context_.rings.is_down(seat)))
       continue;
     if (!persistent() && context_.rings.is_known_down(seat)) continue;
     if (asked.again_at > now && (asked.tries > 0 || tally.waiting > 0)) {
@@ -287,6 +305,7 @@ bool Search::consider(const wire::Shown& shown) {
     if (fetched.reading == Reading(Unreadable::kKeyRejected))
       fetched.reading = read_descriptor(*descriptor, request.service, &universal_reader());
   }
+  if (!best_) hinted_at_ = context_.scheduler.now();
   best_ = std::move(fetched);
   return true;
 }

@@ -90,6 +90,8 @@ struct LookupRequest {
   Duration patience = 1s;
   // Origin::may_hedge. In an overload every lookup is slow or fails, and must not grow for that.
   std::function<bool()> may_hedge = [] { return true; };
+  // See Pace::in_crowd.
+  bool in_crowd = false;
   // How long its caller has waited already, which counts towards its time.
   Duration waited{};
 
@@ -175,6 +177,7 @@ class Search {
   std::size_t votes_for_hint() const;
   bool persistent() const;
   std::vector<NodeId> seats_in_turn() const;
+  Time ask_past_slow_seats(const Tally& tally);
   Time ask_seats(Tally tally, bool all);
   Time despair(bool weak, bool troubled);
   void ask_spares();
@@ -193,11 +196,14 @@ class Search {
   std::vector<Asked> asked_;
   // The one that takes precedence so far.
   std::optional<Fetched> best_;
+  Time hinted_at_{};
   bool shown_below_floor_ = false;
   // When it may next ask for a hedge.
   Time hedge_at_;
   // Our generation when the roster was last refreshed.
   std::optional<Generation> refreshed_at_;
+  // So many were slow to answer, and each has another asked beside it.
+  std::size_t slow_seats_ = 0;
   // Every seat is asked, and not only a quorum.
   bool widened_ = false;
   bool desperate_ = false;

@@ -21,12 +21,26 @@ class SeatCouriers::Split final : public Courier {
   void ask(const NodeId& directory, Bytes request, Answered done) override {
     Way& way = ways_[directory];
     if (!way.courier) way.courier = owner_.take(directory);
+    if (relaxed_) way.courier->relax();
     ++way.unanswered;
     way.courier->ask(directory, std::move(request),
                      [&way, done = std::move(done)](std::optional<Bytes> answer) {
                        if (answer) --way.unanswered;
                        done(std::move(answer));
                      });
+  }
+
+  void relax() override {
+    relaxed_ = true;
+    for (auto& [directory, way] : ways_) way.courier->relax();
+  }
+
+  std::optional<Time> set_out() const override {
+    std::optional<Time> first;
+    for (const auto& [directory, way] : ways_) {
+      if (const auto left = way.courier->set_out()) first = std::min(first.value_or(*left), *left);
+    }
+    return first;
   }
 
  private:
@@ -38,6 +52,7 @@ class SeatCouriers::Split final : public Courier {
 
   SeatCouriers& owner_;
   const bool keeps_;
+  bool relaxed_ = false;
   std::map<NodeId, Way> ways_;
 };
 

@@ -140,8 +140,11 @@ double AdmissionControl::relief() const {
   std::vector<Duration> delays;
   delays.reserve(samples_.size());
   for (const auto& sample : samples_) {
-    delays.push_back(
-        std::max(sample.queue, scheduler_.now() < confirmed_until_ ? sample.late : 0s));
+    // A calm middle's answer was likelier held up on this relay's own line, which no cut would
+    // free.
+    const bool late_counts =
+        scheduler_.now() < confirmed_until_ && (!sample.answered || sample.queue > kNoticeable);
+    delays.push_back(std::max(sample.queue, late_counts ? sample.late : 0s));
   }
   std::ranges::sort(delays);
   const Duration excess = std::clamp<Duration>(delays[delays.size() / 2] - kTarget, 0s, 1s);

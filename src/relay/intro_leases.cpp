@@ -40,8 +40,8 @@ void IntroLeases::grant(const wire::IntroToken& token, Parting parting) {
 }
 
 std::optional<Time> IntroLeases::renewal(Time granted, std::uint64_t refused) const {
-  const Time until = scheduler_.now() + kShortest;
-  if (refusals() == refused || until > granted + wire::kLongestLease) return std::nullopt;
+  const Time until = std::min(scheduler_.now() + term(), granted + wire::kLongestLease);
+  if (refusals() == refused || until <= scheduler_.now()) return std::nullopt;
   return until;
 }
 

@@ -144,7 +144,8 @@ void Point::review_place() {
 }
 
 void Point::dial() {
-  if (!context_.network.can_dial()) {
+  // Until it has a point, a new service cannot publish, and is `not_found`.
+  if (turn_ != Turn::kStarting && !context_.network.can_dial()) {
     return timer_.start(context_.random.between(kWaitForStem / 2, kWaitForStem),
                         [this] { dial(); });
   }

@@ -22,6 +22,13 @@ bool takes_one_word(const Membership& membership, const InstanceId& id) {
   return membership.shares_with(membership.siblings().at(id));
 }
 
+// No visitor, revocation or restart depends on when that instance is found silent.
+bool nothing_waits_for(const Membership& membership, const InstanceId& id) {
+  return takes_one_word(membership, id) && membership.role() == Membership::Role::kServing &&
+         !membership.is_private() && id.host != membership.self().id.host &&
+         !membership.siblings().at(id).is_own_loop;
+}
+
 }  // namespace
 
 CheckVerdict verdict(const CheckEvidence& evidence) {
@@ -130,7 +137,15 @@ void SiblingCheck::review(bool by_word) {
   // A strain also ends when the links that showed it are given up.
   was_strained_ |= evidence.strained;
   evidence.strained |= was_strained_ && !reached_point_;
-  const auto [busy, due] = verdict(evidence);
+  auto [busy, due] = verdict(evidence);
+  const auto is_unreached = [](const Try& at) {
+    return at.last.value_or(Miss::kNothing) == Miss::kNothing &&
+           !(at.knocker && at.knocker->has_reached_point());
+  };
+  // Points that do not answer say nothing of their host.
+  if (!busy && 2 * std::ranges::count_if(tries_, is_unreached) > std::ssize(tries_) &&
+      nothing_waits_for(membership_, id_) && origin_.roster().has_fixes())
+    due = std::max(due, kLongestCheck);
   const Time now = origin_.loop().now();
   if (on_stalled && now >= began_ + 2 * evidence.patience) std::exchange(on_stalled, nullptr)();
   if (now >= began_ + due) return on_done({outcome_.edition, outcome_.version, std::nullopt, busy});

@@ -7,6 +7,17 @@
 namespace lh {
 namespace {
 
+TEST(Pace, OneOfACrowdAllowsForAQueueThatItHasNotSeen) {
+  const ManualScheduler clock;
+  Pace pace(clock);
+  const Duration alone = pace.patience(4);
+  pace.in_crowd = [] { return true; };
+  EXPECT_EQ(pace.patience(4), alone + 320ms);
+  EXPECT_EQ(pace.measured_patience(4), alone);
+  pace.note_first_hop(400ms);
+  EXPECT_EQ(pace.patience(4), pace.measured_patience(4));
+}
+
 TEST(Pace, OneLateFirstHopStretchesEveryLinkOfAStepForAWhile) {
   ManualScheduler clock;
   Pace pace(clock);

@@ -59,6 +59,17 @@ TEST_F(KeyWatchTest, ASessionInUseNeverWaitsAndAsksEveryMinuteOrSo) {
   EXPECT_LE(network.lookups, 60);
 }
 
+TEST_F(KeyWatchTest, AMeetingThatOutranItsSecondSeatCostsNoQuorum) {
+  publish(present, 62, kMet);
+  Fetched hint = published.at(present);
+  hint.seconded.reset();
+  watch.follow(hint, kMet);
+  EXPECT_FALSE(watch.confirmed());
+  run(1s);
+  EXPECT_TRUE(watch.confirmed());
+  EXPECT_EQ(std::tuple(network.lookups, network.quorums), std::tuple(1, 0));
+}
+
 TEST_F(KeyWatchTest, LaterKeysEndItThoughTheyListItsInstance) {
   publish(Period{1}, 0, kMet);
   run(KeyWatch::kLife - 12s);

@@ -324,6 +324,18 @@ TEST(PublisherPool, LetsOnlySoManyOutAtOnce) {
     EXPECT_EQ(count_of(publisher.status().revision), 1U);
 }
 
+TEST(PublisherPool, AServiceThatNobodyCanFindGoesBeforeOthersRevisions) {
+  Scene scene;
+  Host host(scene, 21);
+  Publisher& newcomer = host.publishers.back();
+  newcomer.stop();
+  scene.run(5s);
+  scene.fate = [](const World::Message&) { return World::Fate{.there = 1s}; };
+  for (Publisher& publisher : host.publishers) publisher.set_contents({});
+  scene.run(2s);
+  EXPECT_TRUE(newcomer.status().findable);
+}
+
 TEST(PublisherPool, RetriesDoNotPileUpOnANetworkThatIsTooSlowToAnswer) {
   Scene scene;
   scene.fate = [](const World::Message&) { return World::Fate{.there = 1h}; };

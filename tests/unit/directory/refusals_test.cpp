@@ -28,10 +28,15 @@ class HeldLookup : public Refusals {
  protected:
   void SetUp() override {
     ASSERT_TRUE(publishes());
+    begin(false);
+  }
+  void begin(bool in_crowd) {
     auto made = std::make_unique<HeldCourier>();
     held_ = made.get();
     lookup_.emplace(scheduler, random, rings(client), std::move(made),
-                    LookupRequest{identity.public_key(), Lookup::Purpose::kHint});
+                    LookupRequest{.service = identity.public_key(),
+                                  .purpose = Lookup::Purpose::kHint,
+                                  .in_crowd = in_crowd});
   }
 
   HeldCourier* held_ = nullptr;
@@ -45,6 +50,21 @@ TEST_F(HeldLookup, DoesNotGrowWhileItWaitsForAStem) {
   EXPECT_EQ(held_->questions.size(), 4U);
   run(200ms);
   EXPECT_EQ(held_->questions.size(), 7U);
+}
+
+TEST_F(HeldLookup, InACrowdASlowSecondSeatSoonCostsOneMoreQuestion) {
+  begin(true);
+  held_->left = scheduler.now();
+  auto& questions = held_->questions;
+  run(1ms);
+  const auto network = courier(client);
+  network->ask(questions[1].directory, questions[1].request, questions[1].done);
+  run(50ms);
+  for (std::size_t reserve = 2; reserve < 4; ++reserve) questions[reserve].done(std::nullopt);
+  run(300ms);
+  EXPECT_EQ(questions.size(), 5U);
+  run(800ms);
+  EXPECT_EQ(questions.size(), 5U);
 }
 
 TEST_F(HeldLookup, AsksNoSparedSeatAgainWhileTheSecondsAnswerMayBeJustBehind) {
@@ -81,6 +101,54 @@ TEST_F(Refusals, ASeatThatIsNotNeededIsLeftInPeaceForAWhile) {
   EXPECT_LE(asked, 2);
   run(15s);
   EXPECT_EQ(publisher()->status().acknowledged_by.size(), 7U);
+}
+
+// Its circuit takes a while to build.
+class LateCourier final : public Courier {
+ public:
+  LateCourier(World& world, Duration wait)
+      : real_(world.courier(world.service)),
+        built_(world.scheduler.now() + wait),
+        timer_(world.scheduler) {}
+
+  void ask(const NodeId& directory, Bytes request, Answered done) override {
+    timer_.start_at(built_, [=, this] { real_->ask(directory, request, done); });
+  }
+  std::optional<Time> set_out() const override { return built_; }
+
+ private:
+  const std::unique_ptr<Courier> real_;
+  const Time built_;
+  Timer timer_;
+};
+
+TEST(SlowStems, CostAPublicationNoConfirmations) {
+  Scene scene;
+  PublisherPool pool(scene.scheduler, scene.random, scene.rings(scene.service));
+  Publisher publisher(
+      pool, {scene.identity.public_key(), [&](Period period) { return scene.delegation(period); },
+             [&] { return std::make_unique<LateCourier>(scene, 3s); }});
+  publisher.set_contents({});
+  scene.run(4s);
+  EXPECT_EQ(count_of(publisher.status().revision), 1U);
+  EXPECT_EQ(scene.sent[World::Kind::kAudit], 0U);
+}
+
+TEST(ReturningSeat, IsNotSentWhatItMissedAtOnceInALargeNetwork) {
+  Scene scene({.relays = 80, .only_service_arcs = true});
+  scene.authorities_work = false;
+  const World::Node seat = scene.seats().front();
+  scene.mark_down(seat, scene.scheduler.wall());
+  scene.teach_all();
+  scene.published();
+  scene.run(1s);
+  scene.sent.clear();
+  scene.mark_down(seat, std::nullopt);
+  scene.teach_all();
+  scene.run(1s);
+  EXPECT_EQ(scene.sent[World::Kind::kPut], 0U);
+  scene.run_signed(2min);
+  EXPECT_EQ(scene.sent[World::Kind::kPut], 1U);
 }
 
 // Seat e answers late, so the others must confirm. Seat a refuses that, and is slow the next time.

@@ -102,6 +102,14 @@ TEST_F(AdmissionControlTest, LatenessAloneMayBeItsOwnLineAndMovesNothing) {
   EXPECT_LE(polls_, 600);
 }
 
+TEST_F(AdmissionControlTest, ItsOwnLineKeepsNoCutUpOnceMostMiddlesHaveRoom) {
+  every_middle_says(wire::kFull);
+  ASSERT_EQ(priced_share(2s), 1);
+  answer_ = [this] { return Sample{.queue = polls_ % 3 == 0 ? 50ms : 0ms, .late = 400ms}; };
+  priced_share(30s);
+  EXPECT_LE(control_.terms().least_luck, 1);
+}
+
 TEST_F(AdmissionControlTest, AFifthThatLieSeldomSetAPriceAndCannotPreventOne) {
   Random random(1);
   answer_ = [&] { return Sample{.queue = random.below(5) == 0 ? 10s : 0s}; };

@@ -23,6 +23,16 @@ TEST_F(IntroPointTest, APointThatStartsInAnOverloadWaitsForHostsAsLongAsALeaseWo
   EXPECT_EQ(introduce(1).why_gone(), Why::kLapsed);
 }
 
+TEST_F(IntroPointTest, HostsThatMayHaveBeenRefusedGetAWholeTermMore) {
+  point_.leases().spread = [] { return Duration(1min); };
+  clock_.advance(20s);
+  point_.leases().refusals = [] { return 1; };
+  clock_.advance(99s);
+  EXPECT_EQ(introduce(1).replies(), "U");
+  clock_.advance(1s);
+  EXPECT_EQ(introduce(1).why_gone(), Why::kLapsed);
+}
+
 TEST_F(IntroPointTest, AVisitorIsToldWhenALeaseEndsAndWhenTheHostIsBack) {
   enrol().hop->on_closed();
   const End& client = introduce(1);

@@ -58,6 +58,19 @@ TEST_F(PassesTest, AForkWaitsForItsPassAndIsRefusedWithoutOne) {
   EXPECT_TRUE(answers(unpaid));
 }
 
+TEST_F(PassesTest, ALongWaitForAPassIsAStrain) {
+  ASSERT_TRUE(answers(Watched(build({0, 1, 2}, wire::Forward{}))));
+  await_price();
+  Purse& purse = guard_trunk().purse();
+  purse.hold(true);
+  const Watched waiting(build({0, 1, 2}, wire::Forward{}));
+  run_for(loop_, context_.pace.calm_patience(1) + 1s);
+  context_.strain = {};
+  purse.set_terms({});
+  purse.hold(false);
+  EXPECT_TRUE(waiting.circuit->strained());
+}
+
 TEST_F(PassesTest, OnlyAVisitThatHasLostHasItsFirstStepStopped) {
   std::list<Watched> stems;
   for (int i = 0; i < 3; ++i) {

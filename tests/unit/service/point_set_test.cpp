@@ -293,6 +293,12 @@ TEST_F(PointSetTest, RepairsWaitForCircuitsThatCanBeSpared) {
   EXPECT_EQ(service_.revisions, 1U);
 }
 
+TEST_F(PointSetTest, ANewServiceGetsItsFirstPointsThoughCircuitsAreScarce) {
+  world_.circuits_scarce = true;
+  world_.clock.advance(1s);
+  EXPECT_EQ(working(), 3U);
+}
+
 TEST_F(PointSetTest, StrainThatNeverEndsDoesNotExcuseAPointForEver) {
   world_.clock.advance(1min);
   world_.host_strained = true;

@@ -1,3 +1,4 @@
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include "client/client.h"
@@ -8,50 +9,82 @@ namespace lh::sim {
 namespace {
 
 constexpr std::string_view kNetwork = R"(
-duration_s = 60
+duration_s = 120
 warm_up_s = 30
 lead_in_s = 0
 [[machines]]
 name = "network"
 count = 4
 authorities = 1
-relays = 24
+relays = {}
 [[machines]]
 name = "far"
 delay_ms = 150
 )";
 
-TEST(Fetch, CountsTheWaitForItsClientTowardsItsTime) {
-  Cast cast(Scenario::parse(kNetwork, "network"), 1);
-  Director director(cast, false);
-  cast.fabric.run_until(cast.zero);
-  Member& member = cast.add(*cast.machines[1][0], 1, Role::kClient);
-  const auto run_for = [&](Duration span) { cast.fabric.run_until(cast.fabric.now() + span); };
-  const auto freeze_network = [&](bool frozen) {
+// A distant client, which fetches an address that nobody runs.
+struct Fetcher {
+  explicit Fetcher(int relays)
+      : cast(Scenario::parse(fmt::format(kNetwork, relays), "network"), 1) {}
+  Fetcher(const Fetcher&) = delete;
+  Fetcher& operator=(const Fetcher&) = delete;
+  ~Fetcher() {
+    const Acting acting(member.node);
+    fetch.reset();
+  }
+
+  Member& add_client() {
+    cast.fabric.run_until(cast.zero);
+    return cast.add(*cast.machines[1][0], 1, Role::kClient);
+  }
+  void run_for(Duration span) { cast.fabric.run_until(cast.fabric.now() + span); }
+  void freeze_network(bool frozen) {
     for (Member& other : cast.members) {
       if (&other != &member) other.process->freeze(frozen);
     }
-  };
+  }
+  void start() { launch<Client>(member, {.origin = {.network = cast.network, .state = kState}}); }
+  void begin_fetch() {
+    member.process->defer([this] {
+      inside<Client>(member).on_ready = [this] { ready = true; };
+      fetch = inside<Client>(member).fetch(IdentityKey(Secret::generate()).public_key());
+      fetch->on_failed = [this](const Failure& failure) { fault = failure.fault; };
+    });
+  }
 
-  freeze_network(true);
-  launch<Client>(member, {.origin = {.network = cast.network, .state = kState}});
+  Cast cast;
+  Director director{cast, false};
+  Member& member = add_client();
   std::unique_ptr<Fetch> fetch;
   std::optional<Fault> fault;
   bool ready = false;
-  member.process->defer([&] {
-    inside<Client>(member).on_ready = [&] { ready = true; };
-    fetch = inside<Client>(member).fetch(IdentityKey(Secret::generate()).public_key());
-    fetch->on_failed = [&](const Failure& failure) { fault = failure.fault; };
-  });
-  run_for(8s);
-  freeze_network(false);
-  while (!ready && !fault) run_for(1ms);
-  freeze_network(true);
-  cast.fabric.run_until(cast.zero + 25s + 100ms);
+};
 
-  EXPECT_EQ(fault, Fault::kNoQuorum);
-  const Acting acting(member.node);
-  fetch.reset();
+TEST(Fetch, CountsTheWaitForItsClientTowardsItsTime) {
+  Fetcher client(24);
+  client.freeze_network(true);
+  client.start();
+  client.begin_fetch();
+  client.run_for(8s);
+  client.freeze_network(false);
+  while (!client.ready && !client.fault) client.run_for(1ms);
+  client.freeze_network(true);
+  client.cast.fabric.run_until(client.cast.zero + 25s + 100ms);
+  EXPECT_EQ(client.fault, Fault::kNoQuorum);
+}
+
+TEST(Fetch, EndsTheRestOfAClientThatRestartedInACrowd) {
+  Fetcher client(80);
+  client.start();
+  client.run_for(20s);
+  kill(client.member);
+  client.freeze_network(true);
+  client.start();
+  client.run_for(1500ms);
+  client.freeze_network(false);
+  client.begin_fetch();
+  client.run_for(10s);
+  EXPECT_EQ(client.fault, Fault::kNotFound);
 }
 
 }  // namespace

@@ -1,3 +1,4 @@
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include <nlohmann/json.hpp>
@@ -21,15 +22,16 @@ name = "authority"
 authorities = 1
 [[machines]]
 name = "relays"
-count = 24
-relays = 24
+count = {0}
+relays = {0}
 [[machines]]
 name = "client"
 )";
 
 // A client's origin, among relays that each have a machine.
 struct SilentRelays : testing::Test {
-  SilentRelays() {
+  explicit SilentRelays(int relays = 24)
+      : cast(Scenario::parse(fmt::format(kNetwork, relays), "network"), 1) {
     launch<Origin>(client, {.network = cast.network});
     run_for(30s);
   }
@@ -46,7 +48,7 @@ struct SilentRelays : testing::Test {
     return std::ranges::find(cast.members, relay, id)->node.machine;
   }
 
-  Cast cast{Scenario::parse(std::string(kNetwork), "network"), 1};
+  Cast cast;
   Director director{cast, false};
   Member& client = add_client();
 };
@@ -142,6 +144,51 @@ TEST_F(StalledStems, QuestionsThatRunOutOfTimeTogetherShareTheNextStem) {
   client.process->defer([&] { take_ten(); });
   run_for(2s);
   EXPECT_LE(stems_taken(false, 11s), 7);
+}
+
+TEST_F(SilentRelays, ACourierThatNobodyWaitsForIsSlowToHedge) {
+  std::unique_ptr<Circuit> silent;
+  std::unique_ptr<Courier> courier;
+  int taken = 0;
+  client.process->defer([&] { silent = origin().stem(Colour::kAmber, {}).circuit; });
+  run_for(1s);
+  const NodeId middle = silent->last_hop();
+  machine_of(middle).cut();
+  client.process->defer([&] {
+    courier = origin().courier(Colour::kAmber, [&](const NodeId& tried) {
+      return taken++ == 0 ? std::move(silent) : origin().stem(Colour::kAmber, tried).circuit;
+    });
+    courier->relax();
+    courier->ask(middle, {}, [](const std::optional<Bytes>& /*none*/) {});
+  });
+  run_for(1500ms);
+  EXPECT_EQ(taken, 1);
+  run_for(5s);
+  EXPECT_GT(taken, 1);
+  const Acting acting(client.node);
+  courier.reset();
+}
+
+struct OneOfACrowd : SilentRelays {
+  OneOfACrowd() : SilentRelays(50) {}
+};
+
+TEST_F(OneOfACrowd, AVisitsFirstHedgeKeepsAVanguardThatHasJustAnswered) {
+  std::optional<VisitCircuits> circuits;
+  const auto next_vanguard = [&] {
+    NodeId vanguard;
+    client.process->defer([&] {
+      if (!circuits) circuits.emplace(origin(), Colour::kAmber);
+      vanguard = circuits->lookup_stem({})->path()[1];
+    });
+    run_for(1s);
+    return vanguard;
+  };
+  const NodeId first = next_vanguard();
+  EXPECT_EQ(next_vanguard(), first);
+  EXPECT_NE(next_vanguard(), first);
+  const Acting acting(client.node);
+  circuits.reset();
 }
 
 TEST_F(SilentRelays, ALookupsFirstHedgeHoldsItsReservesBackUntilItIsAnswered) {
