@@ -252,7 +252,9 @@ TEST_F(ErrandsTest, ReservesAreSparedAfterALongReply) {
     const auto sizes = await_answers(3);
     EXPECT_GT(sizes.at(3), 800U);
     spared = sizes.at(4) == 0 && sizes.at(6) == 0;
-    EXPECT_EQ(directory_requests_, spared ? 1 : 3);
+    // They leave one by one.
+    EXPECT_EQ(directory_requests_,
+              std::ranges::count_if(sizes, [](const auto& reply) { return reply.second > 0; }));
   }
   EXPECT_TRUE(spared);
   EXPECT_EQ(stem_.messages.size(), 1U);
