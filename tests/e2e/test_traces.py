@@ -94,7 +94,8 @@ class Syscalls:
         return found.start()
 
     def _text(self):
-        return self._file.read_text(errors="replace")
+        # strace still breaks a line if a thread ends during the call.
+        return self._file.read_text(errors="replace").replace(" <unfinished ...>\n", "")
 
     def synced(self, path):
         """The place in the trace from which on a power cut would leave that file whole."""
