@@ -249,7 +249,7 @@ bool CatchUp::has_read_lost(const wire::DiskState& namer, const ReadingGoal& goa
 bool CatchUp::has_read(const Seats& seats, const ReadingGoal& goal, const wire::DiskState& own,
                        std::size_t& room, const std::vector<NodeId>& ignored) {
   const auto met_at = [&](Time moment) {
-    const SeatReading reading(seats, [&](const NodeId& id) -> const wire::DiskState* {
+    const auto disks = [&](const NodeId& id) -> const wire::DiskState* {
       if (id == context_.id) return &own;
       if (std::ranges::count(ignored, id) > 0) return nullptr;
       // Each reply costs hundreds of these searches, and the first byte saves a call of memcmp.
@@ -261,8 +261,8 @@ bool CatchUp::has_read(const Seats& seats, const ReadingGoal& goal, const wire::
       --room;
       add_peer(id);
       return nullptr;
-    });
-    return reading.meets(goal);
+    };
+    return SeatReading::can_meet(seats, disks, goal);
   };
   if (met_at(Time::min())) return true;
   // By index, since peers may be added.
