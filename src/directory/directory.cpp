@@ -11,6 +11,7 @@ namespace {
 // Expiry comes with time alone, even when the roster stands still.
 constexpr Duration kReviewInterval = 5s;
 constexpr Duration kUsualCatchUp = 10s;
+constexpr Duration kUsualCommit = 500ms;
 
 }  // namespace
 
@@ -66,6 +67,19 @@ SeatHealth Directory::health() const {
   SeatHealth health{.cannot_store = shelf_.failure() || !shelf_.readable()};
   for (const wire::ArcName& arc : sure_arcs()) health.sure.push_back({arc.ring.period, arc.index});
   return health;
+}
+
+std::optional<Incarnation> Directory::incarnation_to_list() const {
+  const auto& saved = shelf_.saved_incarnation();
+  if (!saved || saved == context_.incarnation) return context_.incarnation;
+  if (!shelf_.failure()) {
+    const bool slow = context_.scheduler.now() >= context_.started + kUsualCommit;
+    return slow ? std::optional(context_.incarnation) : std::nullopt;
+  }
+  // On such a ring a disk counts only while its own process is listed.
+  const auto is_old = [](const RingPtr& ring) { return ring->record().unanimous; };
+  return std::ranges::any_of(context_.rings.view()->rings(), is_old) ? context_.incarnation
+                                                                     : *saved;
 }
 
 wire::SeatStanding Directory::standing(const Seating& seating) const {

@@ -38,19 +38,7 @@ struct DirectoryServer::State {
 
 DirectoryServer::DirectoryServer(Loop& loop, Links& links, RosterView& roster,
                                  const Options& options)
-    : loop_(loop), links_(links), roster_(roster), options_(options) {
-  start();
-}
-
-void DirectoryServer::restart(const Incarnation& incarnation) {
-  options_.incarnation = incarnation;
-  // The store can be open only once.
-  state_.reset();
-  start();
-}
-
-void DirectoryServer::start() {
-  state_ = std::make_unique<State>(loop_, links_, roster_, options_);
+    : state_(std::make_unique<State>(loop, links, roster, options)) {
   state_->peers.on_request = [this](const NodeId& peer, ByteSpan request, Courier::Answered reply) {
     state_->directory.handle_peer(peer, request, std::move(reply));
   };
@@ -63,6 +51,10 @@ void DirectoryServer::handle(ByteSpan request, std::function<void(Bytes)> reply)
 }
 
 SeatHealth DirectoryServer::health() const { return state_->directory.health(); }
+
+std::optional<Incarnation> DirectoryServer::incarnation_to_list() const {
+  return state_->directory.incarnation_to_list();
+}
 
 std::optional<std::string> DirectoryServer::trouble() const {
   const Shelf& shelf = state_->directory.shelf();

@@ -15,7 +15,7 @@ class DirectoryServer {
 
   struct Options {
     NodeId id;
-    // Drawn at each start, and given to the authorities in each check-in.
+    // Drawn at each start.
     Incarnation incarnation;
     // The relay's state folder.
     Path state;
@@ -27,15 +27,13 @@ class DirectoryServer {
   DirectoryServer(Loop& loop, Links& links, RosterView& roster, const Options& options);
   ~DirectoryServer();
 
-  // As if its machine had started again: owed replies never come.
-  void restart(const Incarnation& incarnation);
-
   // The body of a ToDirectory. `reply` runs once with at most kMostRiding bytes, never inside this
   // call, unless the server is destroyed first. Any request is harmless twice.
   void handle(ByteSpan request, std::function<void(Bytes)> reply);
 
   // For the check-in.
   SeatHealth health() const;
+  std::optional<Incarnation> incarnation_to_list() const;
 
   // Why it cannot store descriptors now, or is not yet sure of its arcs.
   std::optional<std::string> trouble() const;
@@ -43,12 +41,6 @@ class DirectoryServer {
 
  private:
   struct State;
-  void start();
-
-  Loop& loop_;
-  Links& links_;
-  RosterView& roster_;
-  Options options_;
   std::unique_ptr<State> state_;
 };
 

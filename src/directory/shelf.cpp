@@ -68,6 +68,7 @@ Shelf::Shelf(Scheduler& scheduler, Store& store, std::uint64_t limit, Incarnatio
       saved_records_(records_),
       flush_(scheduler) {
   auto& incarnations = past_.incarnations;
+  if (!incarnations.empty()) saved_incarnation_ = incarnations.front();
   incarnations.insert(incarnations.begin(), incarnation);
   incarnations.resize(std::min(incarnations.size(), kIncarnationsKept));
   recount();
@@ -230,7 +231,10 @@ void Shelf::finish(const std::optional<std::string>& failure) {
     used_ = batch.used;
     count_ = batch.count;
   }
-  if (!failure && batch.records) saved_records_ = *batch.records;
+  if (!failure && batch.records) {
+    saved_records_ = *batch.records;
+    saved_incarnation_ = past_.incarnations.front();
+  }
   failure_ = failure;
   // After a failure only a new write or `tidy` tries again, so that a full disk is not spun on.
   if (!waiting_.empty() || (!failure && (records_unsaved_ || may_have_expired_))) flush_soon();

@@ -68,6 +68,8 @@ class Shelf {
   const ArcRecord* saved_record(const wire::ArcName& arc, const Digest& seed) const;
   // The last few in which this disk served.
   const std::vector<Incarnation>& incarnations() const { return past_.incarnations; }
+  // The last that is on the disk.
+  const std::optional<Incarnation>& saved_incarnation() const { return saved_incarnation_; }
   // Whether a seat was sure of the arc with this disk, under a release before 0.4.0.
   bool was_sure_before_upgrade(const wire::ArcName& arc) const;
   // The epoch in which it was so when release 0.3.0 last stopped cleanly, or else 0.
@@ -146,6 +148,7 @@ class Shelf {
   // What each peer has brought past the limit, since it was last half empty.
   std::map<NodeId, std::uint64_t> overdrafts_;
   Past past_;
+  std::optional<Incarnation> saved_incarnation_;
   const Farewell farewell_;
   ArcRecords records_;
   ArcRecords saved_records_;

@@ -14,6 +14,7 @@ namespace {
 using wire::Standing;
 
 constexpr Duration kLongestSilence = kBeatsForVerdict * kBeatEvery + 3s;
+constexpr Duration kIncarnationPoll = 10ms;
 constexpr std::size_t kLongestVerdict = wire::kMostExtensionBytes;
 
 std::string_view name_of(Standing standing) {
@@ -89,7 +90,7 @@ void CheckIn::enrol_again() {
                      {.id = options_.key.public_key(),
                       .addresses = options_.addresses,
                       .handshake_key = options_.handshake_key,
-                      .incarnation = options_.incarnation,
+                      .incarnation = options_.incarnation().value_or(Incarnation{}),
                       .version = software_version(),
                       .bandwidth = static_cast<std::uint32_t>(kilobytes),
                       .capabilities = own_capability_set()},
@@ -110,9 +111,8 @@ void CheckIn::set_bandwidth(std::uint64_t bandwidth) {
   enrol_again();
 }
 
-void CheckIn::set_incarnation(const Incarnation& incarnation) {
-  options_.incarnation = incarnation;
-  enrol_again();
+void CheckIn::follow_incarnation() {
+  if (options_.incarnation() != enrolment_.description.incarnation) enrol_again();
 }
 
 void CheckIn::move(const Endpoint& from, const Endpoint& to) {
@@ -143,6 +143,9 @@ Peer CheckIn::peer_for(const Contact& contact) const {
 }
 
 void CheckIn::connect(Contact& contact) {
+  if (!options_.incarnation())
+    return contact.timer.start(kIncarnationPoll, [this, &contact] { connect(contact); });
+  follow_incarnation();
   contact.talk = std::make_unique<Conversation>(links_.open(peer_for(contact), Topic::kCheckIn),
                                                 kLongestVerdict);
   contact.talk->on_message = [this, &contact](ByteSpan message) { receive(contact, message); };
@@ -161,6 +164,7 @@ void CheckIn::beat(Contact& contact) {
     contact.heard = scheduler_.now();
     links_.probe(peer_for(contact), [](bool /*alive*/) {});
   }
+  follow_incarnation();
   wire::Beat beat{view_.chain().rank(),
                   options_.seat_health ? options_.seat_health() : SeatHealth{},
                   view_.chain().head()};

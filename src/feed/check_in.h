@@ -17,7 +17,8 @@ class CheckIn {
     // What others should dial: one address, or one of each IP version.
     std::vector<Endpoint> addresses;
     DhPublic handshake_key;
-    Incarnation incarnation;
+    // Asked again at each beat. No authority is called until there is one.
+    std::function<std::optional<Incarnation>()> incarnation;
     // Bytes a second; 0 to declare none.
     std::uint64_t bandwidth = 0;
     // A name that the operator's relays share, or empty. Only those who know it can use it.
@@ -36,7 +37,6 @@ class CheckIn {
 
   // Go on accepting the old key for a few minutes: clients learn of the new one lazily.
   void set_handshake_key(const DhPublic& key);
-  void set_incarnation(const Incarnation& incarnation);
   void set_bandwidth(std::uint64_t bandwidth);
   void move(const Endpoint& from, const Endpoint& to);
 
@@ -51,6 +51,7 @@ class CheckIn {
   struct Contact;
 
   void enrol_again();
+  void follow_incarnation();
   void match_authorities();
   Peer peer_for(const Contact& contact) const;
   void connect(Contact& contact);

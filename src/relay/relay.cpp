@@ -61,7 +61,7 @@ Relay::Relay(Loop& loop, const Options& options)
           {.key = key_,
            .addresses = common_version_first(options),
            .handshake_key = keys_.current(),
-           .incarnation = incarnation_,
+           .incarnation = [this] { return directory_.incarnation_to_list(); },
            .bandwidth = options.bandwidth,
            .family = options.family,
            .contact = options.contact,
@@ -81,7 +81,6 @@ Relay::Relay(Loop& loop, const Options& options)
   links_.sort_callers({.is_listed = [this](const NodeId& id) { return roster_->lists(id); },
                        .may_be_pinned = [this] { return own_class() != RelayClass::kVisible; }});
   links_.on_broken = [this](const NodeId& id) { reconnect(id, kReconnections); };
-  roster_.on_stepped_back = [this] { reincarnate(); };
   keys_.on_replaced = [this] { check_in_.set_handshake_key(keys_.current()); };
   set_quota(options.quota);
   if (port_trouble_) throw Error(*port_trouble_);
@@ -152,13 +151,6 @@ std::optional<Listing> Relay::listing_of(const NodeId& id) const {
 std::optional<Peer> Relay::draw(Purpose purpose) {
   const RelayInfo* drawn = roster_->pick(random_, purpose);
   return drawn != nullptr ? std::optional(peer_of(*drawn)) : std::nullopt;
-}
-
-// While its time ran ahead, it may have erased descriptors that have not expired after all.
-void Relay::reincarnate() {
-  incarnation_ = random_.draw<Incarnation>();
-  directory_.restart(incarnation_);
-  check_in_.set_incarnation(incarnation_);
 }
 
 // A probe that fails closes the link, and with it the circuits that wait on a frozen relay. A

@@ -59,7 +59,6 @@ class Relay {
  private:
   std::optional<Listing> listing_of(const NodeId& id) const;
   std::optional<Peer> draw(Purpose purpose);
-  void reincarnate();
   void probe_down_or_restarted();
   void reconnect(const NodeId& id, int tries);
   RelayClass own_class() const;
@@ -74,7 +73,7 @@ class Relay {
   const NodeKey key_;
   const NodeId id_;
   Random random_;
-  Incarnation incarnation_;
+  const Incarnation incarnation_;
   std::set<NodeId> reconnecting_;
   Links links_;
   RosterView roster_;

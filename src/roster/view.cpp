@@ -279,7 +279,6 @@ void RosterView::assume(RosterPtr roster) {
   announce();
   if (!clock_.observe(roster_->time())) return;
   log::warning("this machine's reckoning of the network's time had run ahead, and is set back");
-  on_stepped_back();
 }
 
 void RosterView::announce() {

@@ -41,9 +41,6 @@ class RosterView {
 
   // Network time.
   WallTime now() const { return clock_.now(); }
-  // `now` has fallen, so periods that had expired may be back. Unlike other callbacks it runs at
-  // once, inside `adopt`, so that nothing is answered in between. It must not destroy the view.
-  Callback<> on_stepped_back;
   // For a new view on another thread, to have this one's time though no entry is recent.
   NetworkClock::Memory clock_memory() const { return clock_.memory(); }
   void restore_clock(const NetworkClock::Memory& memory);

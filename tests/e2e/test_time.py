@@ -147,8 +147,8 @@ def test_nodes_whose_boot_clock_jumped_a_day_work_after_a_reboot(lab):
     assert host.address == address
     eventually(lambda: client.curl(f"http://{address}/").stdout == b"hello", "a visit")
     eventually(lambda: all(node.status()["healthy"] for node in nodes), "all to be well")
-    # It may have erased descriptors, so it must not pass for a seat that has lost nothing.
-    assert relay.status()["incarnation"] != incarnation
+    # Only signed time erases descriptors, so it has nothing to catch up with.
+    assert relay.status()["incarnation"] == incarnation
 
 
 def outage_of_several_periods(lab, away):

@@ -50,24 +50,18 @@ class SteppedClocks:
 
     def step(self, seconds: float, network: Network, but: Node | None = None) -> None:
         """Returns once the roster has the new time. `but` is a node that is paused."""
-        # A relay that got an entry of the new time before its own clock stepped would count the
-        # step twice, and have to catch up. So nothing is signed until every relay has stepped.
-        authorities = [each for each in network.authorities() if each.up]
-        network.pause(*authorities)
         self._ahead += int(seconds)
         draft = self._file.with_suffix(".new")
         draft.write_text(f"+{self._ahead}")
         draft.rename(self._file)
-        # A process reads the file within two seconds, and its timers follow when it next wakes.
-        time.sleep(2.1)
-        for relay in network.relays():
-            if relay.up and (but is None or relay.name != but.name):
-                relay.status()
-        height = 0
-        for authority in authorities:
-            network.resume(authority)
-            height = max(height, authority.status()["height"])
-        eventually(lambda: authorities[0].status()["height"] > height, "an entry")
+        # A process reads the file once a second, and its timers follow only when it next wakes.
+        time.sleep(1.1)
+        authority = network.authorities()[0]
+        height = authority.status()["height"]
+        for node in network.nodes():
+            if node.up and (but is None or node.name != but.name):
+                node.status()
+        eventually(lambda: authority.status()["height"] > height, "an entry")
 
 
 class Arc:

@@ -1,7 +1,6 @@
 // LH_SCHEDULES sets how many random schedules run, LH_FIRST_SEED where they start, and LH_THREADS
 // how many run at once.
 #include <fmt/core.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <atomic>
@@ -97,20 +96,6 @@ TEST(Simulation, KeepsThemOnRingsThatLackFamilies) {
 
 TEST(Simulation, KeepsThemOnARingOfAnEarlierRelease) {
   expect_promises_kept(run_schedules({3, 5, true}, 30));
-}
-
-// A known issue: the promise is expected to fail.
-TEST(Simulation, AnArcCanStayStoppedAfterAStorm) {
-  std::string broken;
-  for (const auto& [seed, shape] : {std::pair(20'304'737, Schedule::Shape{}),
-                                    {20'445'102, {}},
-                                    {20'347'960, {3, 9}},
-                                    {20'450'625, {3, 9}}}) {
-    Schedule schedule(seed, shape);
-    schedule.run();
-    broken += schedule.world().broken;
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(broken.empty()), "broken");
 }
 
 // scripts/plant shows the same for each rule, by building the directory without it.

@@ -241,6 +241,7 @@ class World {
   bool sign(const std::vector<wire::Change>& changes);
   bool adopt(RosterEdit edit);
   void beat(Node process);
+  void send_beat(Node process, Duration delay);
   void tick(unsigned count);
   void agree();
 

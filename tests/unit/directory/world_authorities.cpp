@@ -95,12 +95,22 @@ void World::teach_all() {
 void World::beat(Node process) {
   const Fate its = fate({process, process, Kind::kBeat});
   if (its.held || its.request_lost) return;
-  after(its.there,
+  send_beat(process, its.there);
+}
+
+void World::send_beat(Node process, Duration delay) {
+  const auto to_list = directory(process)->incarnation_to_list();
+  if (!to_list) {
+    return after(10ms, [=, this] {
+      if (directory(process) != nullptr) send_beat(process, delay);
+    });
+  }
+  after(delay,
         [=, this, incarnation = nodes_[process].incarnation,
          beat = wire::Beat{rosters_[known(process)]->height(), directory(process)->health()}] {
           // A connection ends with its process.
           if (incarnation != nodes_[process].incarnation) return;
-          nodes_[relay_of(process)].enrolled = {process, incarnation};
+          nodes_[relay_of(process)].enrolled = {process, *to_list};
           repair_.hear(id(process), beat);
         });
 }
@@ -111,7 +121,8 @@ void World::tick(unsigned count) {
   const bool any_down = roster().count(Purpose::kAny) < options.relays;
   for (Node node = 0; count % 8 == 0 && node < nodes_.size(); ++node) {
     if (directory(node) == nullptr) continue;
-    if (any_down || roster().find(id(node))->incarnation != nodes_[node].incarnation) beat(node);
+    if (any_down || roster().find(id(node))->incarnation != directory(node)->incarnation_to_list())
+      beat(node);
   }
   if (authorities_work) agree();
 }

@@ -182,8 +182,6 @@ TEST_F(View, RingsAreStoredOnDemandAndADamagedFileIsIgnored) {
 TEST_F(View, TimeThatABootClockRanAheadFallsAtTheNextEntry) {
   start();
   fetch();
-  int falls = 0;
-  view_->on_stepped_back = [&] { ++falls; };
   clock_.stall(24h);
   clock_.wall_at_start -= 24h;
   EXPECT_THAT(view_->trouble().value_or(""), HasSubstr("in doubt"));
@@ -194,7 +192,7 @@ TEST_F(View, TimeThatABootClockRanAheadFallsAtTheNextEntry) {
   EXPECT_THAT(view_->periods(), ElementsAre(kFirst));
   EXPECT_EQ(view_->trouble(), std::nullopt);
   entry_after(8s);
-  EXPECT_EQ(falls, 1);
+  EXPECT_EQ(view_->now(), true_time());
 }
 
 TEST_F(View, TimeStaysInDoubtWhileTheWallClockIsAheadTooAndARebootMendsIt) {
