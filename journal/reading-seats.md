@@ -101,10 +101,7 @@ were to small networks, which keep seven, and to a k that is part of the network
 - **Two seats behind at an upgrade, and a third late.** The two that are left have both restarted, and look like two old disks beside two that missed the revision. Counting the seats that were
   behind would give an old fetch there. Release 0.3.0 told them apart by farewells. Reading those once more would take its record format, the incarnation listed at the upgrade, and a
   rule used for six hours in a network's life. Not built. The earlier test stood in for this with two replacements, which the new rule cures, so it now migrates a ring.
-- **A client keeps giving a revision that was never acknowledged.** It is above the acknowledged one, so the brief holds. Forgetting it breaks our promise that a client never goes back. Writing it back to the
-  seats would make the host pass it, but would hand every visitor a dead host's points until the next audit. Neither was built. This needs only one lost seat, so it is inside the bounds.
-  Writing back *before the first fetch returns*, as quorum registers do, was weighed too. It leaves the commonest case, a twin, since seats refuse those. If they took twins, one lying seat could replay a dead run's over the live one's and hide the service.
-  A restarted host could instead skip a thousand counts, but would then pass another host's descriptor without being shown it.
+- A client kept giving a revision that was never acknowledged. [That is mended](bugs/known-a34.md#fetches).
 
 A derived ring now has the top-ups as spare holders, so services are found though every founder has left. Its seats are still the founders', so that nodes at different heights agree on them.
 

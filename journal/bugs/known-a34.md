@@ -16,9 +16,7 @@ down.
 **What was tried.** Taking any lower hint at once would be simpler. It would let one stale or hostile seat cancel
 attempts at points that work.
 
-**What is left.** `fetch` keeps its floor, so that client's fetch still gives revision 32: it may not give less than
-before, and may not fail while revision 4 is owed. One thing did change. If the quorum has no descriptor at all, the
-fetch now says `no_quorum`. It used to give what it remembered, which hid a loss from whoever was checking for one.
+If the quorum has no descriptor at all, a fetch says `no_quorum`. It used to give what it remembered, which hid a loss from whoever was checking for one.
 
 **Cost.** A repeated lookup verifies the cached descriptor's signatures again.
 
@@ -26,7 +24,26 @@ fetch now says `no_quorum`. It used to give what it remembered, which hid a loss
 `VisitTest.ACachedRevisionThatLeadsNowhere*`, `Lookup.AFetchDoesNotGiveWhatItRemembers*`.
 `VisitTest.ALowerRevisionIsNeverUsed` demanded the bug, and is replaced by
 `VisitTest.WithNoQuorumALowerRevisionIsNotUsed*`.
-Expected to fail: `Lookup.AFetchCanKeepGivingARevisionThatWasNeverAcknowledged`.
 
-**In 0.4.0.** It is the same with [quorums that share k seats](../wider-quorums.md), and breaks no promise. A cure would have each fetch write what it returns back to a quorum, so that
-fetches would fail at full seats and pay tolls.
+## Fetches
+
+**How it showed.** That client's `fetch` went on giving revision 32. It may not give less than before, and may not fail while revision 4 is owed.
+
+**Cause.** The fetch had given a revision that no write quorum was bound to meet, so the host could be acknowledged below it.
+
+**Fix.** A fetch first tells a read quorum of what it is about to give, as a reader of a quorum register writes back. The seats keep that as a [notice](../../docs/protocol/directory.md#notices), which they show only to hosts.
+
+| Other cure | Why not |
+|---|---|
+| Forget the floor | A running client would go back |
+| Write it back as a Put | Every visitor would get a dead host's points. Seats refuse twins, and full ones ask tolls |
+| A restarted host skips 1,000 counts | It passes another host's descriptor unseen, and a second restart meets the same fault |
+| Give the lowest revision that a read quorum allows | With two seats silent, one seat's word must still be taken |
+
+**Cost.** One more round trip for a fetch whose first five seats disagree, as during a publish. Up to 2 MB of a relay's memory and disk.
+
+**Bounds.** Three of the seats that knew must not all lose the notice before the host returns: by lying, a lost disk, replacement, running 0.4.0, or a flood of 256 other notices.
+A host that was acknowledged *before* the fetch, without ever hearing the one holder, passes the revision at an audit, and those are up to 30 minutes apart. No fetch can avoid that case,
+since beside two silent seats it looks just like an acknowledged revision that two liars hide.
+
+**Test.** `Unacknowledged.*` and `test_seats.py::test_a_host_passes_a_revision_that_was_fetched_but_never_acknowledged`. The first of those is the story that was expected to fail, and the last fails on 0.4.0.

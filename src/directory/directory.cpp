@@ -111,7 +111,8 @@ void Directory::handle(ByteSpan request, std::function<void(Bytes)> reply) {
   std::visit(Overloaded{
                  [&](wire::GetDescriptor& get) { send(show(get.ring, get.key)); },
                  [&](wire::PutDescriptor& offer) { put(offer, send); },
-                 [&](wire::AuditDescriptor& ask) { send(holding(ask.ring, ask.key)); },
+                 [&](wire::AuditDescriptor& ask) { send(audit(ask)); },
+                 [&](wire::NoteDescriptor& told) { send(note(told.descriptor)); },
              },
              *decoded);
 }
@@ -145,6 +146,38 @@ wire::DirectoryReply Directory::holding(const wire::RingName& ring, const Blinde
   return wire::Holding{standing(*seating),
                        held.descriptor.empty() ? Digest{} : descriptor_digest(held.descriptor),
                        context_.incarnation};
+}
+
+std::optional<wire::DirectoryReply> Directory::notice(
+    const wire::RingName& ring, const BlindedKey& key,
+    const std::optional<wire::Precedence>& offered) {
+  const Notices::Notice* known = shelf_.notices().find(ring, key);
+  const auto seating = known != nullptr ? place(ring, key) : std::nullopt;
+  if (!seating || !shelf_.find(seating->arc, key).is_below(known->precedence) ||
+      offered >= known->precedence) {
+    return std::nullopt;
+  }
+  return wire::Shown{standing(*seating), known->descriptor};
+}
+
+wire::DirectoryReply Directory::audit(const wire::AuditDescriptor& asked) {
+  if (auto higher = notice(asked.ring, asked.key)) return std::move(*higher);
+  return holding(asked.ring, asked.key);
+}
+
+wire::DirectoryReply Directory::note(const Bytes& bytes) {
+  const auto descriptor = parse_descriptor(bytes);
+  if (!descriptor) return wire::Declined::kInvalid;
+  const wire::RingName ring{descriptor->certificate.period};
+  const BlindedKey key = descriptor->certificate.blinded;
+  const auto seating = place(ring, key);
+  if (!seating) return wire::Declined::kNotResponsible;
+  const wire::Precedence precedence = precedence_of(*descriptor);
+  if (shelf_.find(seating->arc, key).is_below(precedence)) {
+    if (!is_signed(*descriptor)) return wire::Declined::kInvalid;
+    shelf_.add_notice({seating->arc, key, precedence, bytes});
+  }
+  return holding(ring, key);
 }
 
 std::optional<wire::DirectoryReply> Directory::refuse_space(const wire::PutDescriptor& offer,
@@ -182,12 +215,13 @@ void Directory::put(const wire::PutDescriptor& offer, const Reply& reply) {
   // The answer is made once the write is on the disk, and at the generation of that moment. So a
   // seat that copies this one at a later generation gets whatever it vouched for at an earlier one.
   shelf_.write({std::move(item)}, Shelf::Source::kService,
-               [=, this, digest = descriptor_digest(offer.descriptor)](
-                   std::optional<wire::Declined> declined) {
+               [=, this, digest = descriptor_digest(offer.descriptor),
+                offered = precedence_of(*descriptor)](std::optional<wire::Declined> declined) {
                  if (declined) return reply(*declined);
                  const auto noted = unstored_.find({ring, key});
                  if (noted != unstored_.end() && noted->second <= generation)
                    unstored_.erase(noted);
+                 if (const auto higher = notice(ring, key, offered)) return reply(*higher);
                  const auto answer = holding(ring, key);
                  const auto* kept = std::get_if<wire::Holding>(&answer);
                  reply(kept != nullptr && kept->digest == digest ? answer : show(ring, key));

@@ -51,6 +51,11 @@ class Directory {
 
   wire::DirectoryReply show(const wire::RingName& ring, const BlindedKey& key);
   wire::DirectoryReply holding(const wire::RingName& ring, const BlindedKey& key);
+  // Shows the key's notice, if that is above both what it holds and what was offered.
+  std::optional<wire::DirectoryReply> notice(const wire::RingName& ring, const BlindedKey& key,
+                                             const std::optional<wire::Precedence>& offered = {});
+  wire::DirectoryReply audit(const wire::AuditDescriptor& asked);
+  wire::DirectoryReply note(const Bytes& bytes);
   // Nothing if the offer may have the space that it needs.
   std::optional<wire::DirectoryReply> refuse_space(const wire::PutDescriptor& offer,
                                                    std::size_t held, const Digest& challenge) const;

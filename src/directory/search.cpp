@@ -75,10 +75,13 @@ Time Search::step() {
   if (result_) return Time::max();
   RosterRings& rings = context_.rings;
   if (auto current = rings.locate(ring(), key_)) seating_ = std::move(*current);
+  if (telling_) return tell_seats();
   const Tally before = tally();
   if (before.votes >= quorum()) {
     const bool replayed = best_ && rings.may_be_replayed(ring().period, best_->revision);
     const bool found = !replayed && (hint() != nullptr || shown_below_floor_);
+    telling_ = found && best_ && persistent() && context_.has_fixes;
+    if (telling_) return tell_seats();
     const bool may_be_lost = floor() != nullptr || rings.view().redrawn(ring().period);
     end(found         ? LookupResult::Outcome::kFound
         : may_be_lost ? LookupResult::Outcome::kNoQuorum
@@ -254,6 +257,49 @@ void Search::ask(Asked& asked) {
               });
 }
 
+// What a fetch gives may never have been acknowledged, and its holders may be lost. A host could
+// then be acknowledged at a lower revision, which this client may not give.
+Time Search::tell_seats() {
+  const Digest digest = hint()->digest;
+  const auto knows = [&](const SeatState& seat) { return entry(seat.id).knows == digest; };
+  if (std::cmp_greater_equal(std::ranges::count_if(seating_.seats, knows), quorum())) {
+    end(LookupResult::Outcome::kFound);
+    return Time::max();
+  }
+  Time wake = Time::max();
+  for (const SeatState& seat : seating_.seats) {
+    Asked& asked = entry(seat.id);
+    if (asked.being_told || asked.knows == digest) continue;
+    if (asked.tell_at > context_.scheduler.now()) {
+      wake = std::min(wake, asked.tell_at);
+    } else {
+      tell(asked, digest);
+    }
+  }
+  return wake;
+}
+
+void Search::tell(Asked& asked, const Digest& digest) {
+  asked.being_told = true;
+  const auto answered = [this, digest, id = asked.id](const std::optional<Bytes>& bytes) {
+    const auto reply = bytes ? wire::decode<wire::DirectoryReply>(*bytes) : std::nullopt;
+    const auto* declined = reply ? std::get_if<wire::Declined>(&*reply) : nullptr;
+    Asked& told = entry(id);
+    told.being_told = false;
+    told.tell_at =
+        context_.scheduler.now() + pause_after(told.tries++, kLongestPause, context_.random);
+    // Release 0.4.0 calls the request invalid, and the fetch is owed all the same.
+    if (reply && (declined == nullptr || *declined == wire::Declined::kInvalid))
+      told.knows = digest;
+    if (declined != nullptr && *declined == wire::Declined::kNotResponsible)
+      context_.rings.refresh();
+    const Task on_answer = context_.on_answer;
+    on_answer();
+  };
+  context_.courier->ask(
+      asked.id, wire::encode<wire::DirectoryRequest>(wire::NoteDescriptor{best_bytes_}), answered);
+}
+
 void Search::take(const NodeId& id, const std::optional<Bytes>& bytes) {
   Asked& asked = entry(id);
   asked.waiting = false;
@@ -268,10 +314,11 @@ void Search::take(const NodeId& id, const std::optional<Bytes>& bytes) {
     if (expired->present > ring().period) asked.present = expired->present;
   }
   const auto* shown = reply ? std::get_if<wire::Shown>(&*reply) : nullptr;
-  if (result_ || shown == nullptr) return;
+  if (result_ || telling_ || shown == nullptr) return;
   if (shown->descriptor.empty() || consider(*shown)) {
     asked.standing = shown->standing;
     asked.showed = !shown->descriptor.empty();
+    if (persistent()) asked.knows = descriptor_digest(shown->descriptor);
   } else {
     asked.lied = true;
   }
@@ -307,6 +354,7 @@ bool Search::consider(const wire::Shown& shown) {
   }
   if (!best_) hinted_at_ = context_.scheduler.now();
   best_ = std::move(fetched);
+  if (persistent()) best_bytes_ = bytes;
   return true;
 }
 

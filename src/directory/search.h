@@ -154,6 +154,10 @@ class Search {
     // Of its last valid answer.
     std::optional<wire::SeatStanding> standing;
     std::optional<Period> present;
+    // Of the descriptor that it last showed, or was told of.
+    Digest knows;
+    bool being_told = false;
+    Time tell_at = Time::min();
 
     bool has_ring() const { return standing && standing->announced; }
   };
@@ -182,6 +186,8 @@ class Search {
   Time despair(bool weak, bool troubled);
   void ask_spares();
   void ask(Asked& asked);
+  Time tell_seats();
+  void tell(Asked& asked, const Digest& digest);
   bool has_points() const;
   void take(const NodeId& id, const std::optional<Bytes>& bytes);
   [[nodiscard]] bool consider(const wire::Shown& shown);
@@ -197,6 +203,10 @@ class Search {
   // The one that takes precedence so far.
   std::optional<Fetched> best_;
   Time hinted_at_{};
+  // Its bytes, for a fetch.
+  Bytes best_bytes_;
+  // A quorum has answered, and `best_` is the result once a quorum knows of it.
+  bool telling_ = false;
   bool shown_below_floor_ = false;
   // When it may next ask for a hedge.
   Time hedge_at_;

@@ -17,6 +17,7 @@ constexpr std::uint64_t kOverdraftShares = 4;
 constexpr ByteArray<1> kPastKey{0};
 constexpr ByteArray<2> kFarewellKey{0, 2};
 constexpr ByteArray<2> kArcRecordsKey{0, 4};
+constexpr ByteArray<2> kNoticeKeys{0, 5};
 constexpr ByteArray<1> kDescriptorKeys{1};
 
 struct RecordKey {
@@ -66,6 +67,7 @@ Shelf::Shelf(Scheduler& scheduler, Store& store, std::uint64_t limit, Incarnatio
       farewell_(stored<Farewell>(store, kFarewellKey).value_or(Farewell{})),
       records_(stored<ArcRecords>(store, kArcRecordsKey).value_or(ArcRecords{})),
       saved_records_(records_),
+      notices_(store, kNoticeKeys),
       flush_(scheduler) {
   auto& incarnations = past_.incarnations;
   if (!incarnations.empty()) saved_incarnation_ = incarnations.front();
@@ -114,6 +116,11 @@ bool Shelf::may_copy(const NodeId& peer, std::uint64_t bytes) {
   return true;
 }
 
+void Shelf::add_notice(Notices::Notice notice) {
+  notices_.add(std::move(notice));
+  if (!failure_ && !notices_.saved()) flush_soon();
+}
+
 Shelf::ArcRecord Shelf::record(const wire::ArcName& arc, const Digest& seed) const {
   const ArcRecord* found = find_record(records_, arc, seed);
   return found != nullptr ? *found : ArcRecord{arc, seed};
@@ -150,7 +157,11 @@ void Shelf::tidy(Period oldest, Period oldest_derived) {
     const auto expired = [&](const auto& record) { return record.arc.ring.period < oldest; };
     std::erase_if(past_.arcs, expired);
     std::erase_if(records_, expired);
+    notices_.forget(expired);
   }
+  notices_.forget([this](const Notices::Notice& notice) {
+    return !find(notice.arc, notice.key).is_below(notice.precedence);
+  });
   if (may_have_expired_ || records_unsaved_) flush_soon();
 }
 
@@ -170,6 +181,7 @@ void Shelf::flush() {
     batch.changes[copy_of(kArcRecordsKey)] = wire::encode(records_);
     batch.records = records_;
   }
+  if (!failure_) batch.changes.merge(notices_.take_changes());
   if (batch.changes.empty() && store_.readable()) return finish(std::nullopt);
   std::vector<Store::Change> changes;
   changes.reserve(batch.changes.size());
@@ -237,7 +249,9 @@ void Shelf::finish(const std::optional<std::string>& failure) {
   }
   failure_ = failure;
   // After a failure only a new write or `tidy` tries again, so that a full disk is not spun on.
-  if (!waiting_.empty() || (!failure && (records_unsaved_ || may_have_expired_))) flush_soon();
+  if (!waiting_.empty() ||
+      (!failure && (records_unsaved_ || may_have_expired_ || !notices_.saved())))
+    flush_soon();
   const auto alive = lifetime_.watch();
   for (const Write& write : batch.writes) {
     write.done(failure ? wire::Declined::kDiskFailed : write.declined);

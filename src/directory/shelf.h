@@ -4,6 +4,7 @@
 
 #include "base/callback.h"
 #include "base/scheduler.h"
+#include "directory/notices.h"
 #include "runtime/store.h"
 #include "wire/directory.h"
 
@@ -21,6 +22,10 @@ class Shelf {
     wire::Precedence precedence;
     // Empty if there is nothing.
     Bytes descriptor;
+
+    bool is_below(const wire::Precedence& other) const {
+      return descriptor.empty() || precedence < other;
+    }
   };
   // A descriptor that has been checked.
   struct Item {
@@ -59,6 +64,10 @@ class Shelf {
   // Whether a seat may copy so many more bytes from that peer, which are then counted. A full seat
   // must be able to catch up, but no one peer may fill its disk.
   [[nodiscard]] bool may_copy(const NodeId& peer, std::uint64_t bytes);
+
+  const Notices& notices() const { return notices_; }
+  // It counts at once, and reaches the disk when that works.
+  void add_notice(Notices::Notice notice);
 
   // A blank one if there is none.
   ArcRecord record(const wire::ArcName& arc, const Digest& seed) const;
@@ -152,6 +161,7 @@ class Shelf {
   const Farewell farewell_;
   ArcRecords records_;
   ArcRecords saved_records_;
+  Notices notices_;
   bool records_unsaved_ = true;
   Period oldest_{};
   Period oldest_derived_{};

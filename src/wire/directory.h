@@ -66,16 +66,22 @@ struct PutDescriptor {
   Extensions<> extensions;
   LH_FIELDS(derived, descriptor, work, extensions)
 };
-// Answered with Holding.
+// Answered with Holding, or with Shown if the seat has been told of a higher one.
 struct AuditDescriptor {
   RingName ring;
   BlindedKey key;
   Extensions<> extensions;
   LH_FIELDS(ring, key, extensions)
 };
+// From a fetch that is about to give this descriptor. Answered with Holding.
+struct NoteDescriptor {
+  Bytes descriptor;
+  Extensions<> extensions;
+  LH_FIELDS(descriptor, extensions)
+};
 // The body of ToDirectory.
-using DirectoryRequest =
-    OneOf<Kind<0, GetDescriptor>, Kind<1, PutDescriptor>, Kind<2, AuditDescriptor>>;
+using DirectoryRequest = OneOf<Kind<0, GetDescriptor>, Kind<1, PutDescriptor>,
+                               Kind<2, AuditDescriptor>, Kind<3, NoteDescriptor>>;
 LH_MESSAGE(DirectoryRequest);
 
 struct Shown {

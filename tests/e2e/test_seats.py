@@ -223,14 +223,20 @@ def test_seats_whose_clocks_jumped_past_the_expiry_keep_the_descriptor(lab):
     arc.expect_descriptor()
 
 
+def publish_until_fetched(arc, counts):
+    wanted = arc.acknowledged["revision"] + counts * REVISIONS_IN_COUNT
+    while (revision := arc.fetch().get("revision", 0)) < wanted:
+        with arc.host.control() as control:
+            control.sendall(b'{"command": "publish"}\n')
+            time.sleep(0.05)
+    return revision
+
+
 def test_a_visitor_gets_past_a_revision_that_was_never_acknowledged(lab):
     arc = Arc(lab)
     a, *others = arc.seats
     arc.refuse_writes(*others)
-    while arc.fetch().get("revision", 0) < arc.acknowledged["revision"] + 20 * REVISIONS_IN_COUNT:
-        with arc.host.control() as control:
-            control.sendall(b'{"command": "publish"}\n')
-            time.sleep(0.05)
+    publish_until_fetched(arc, 20)
     arc.host.kill()
     # A visit to the dead host looks until it has the highest revision.
     assert arc.client.curl(f"http://{arc.address}/").returncode != 0
@@ -240,6 +246,20 @@ def test_a_visitor_gets_past_a_revision_that_was_never_acknowledged(lab):
     assert arc.host.address == arc.address
     eventually(lambda: "error" not in arc.host.ask("publish"), "an acknowledgement")
     assert arc.client.get(arc.address) == b"hello"
+
+
+def test_a_host_passes_a_revision_that_was_fetched_but_never_acknowledged(lab):
+    arc = Arc(lab)
+    a, *others = arc.seats
+    arc.refuse_writes(*others)
+    lost = publish_until_fetched(arc, 20)
+    arc.host.kill()
+    arc.network.kill(a)
+    arc.refuse_writes(*others, refuse=False)
+    arc.host.start()
+    assert arc.host.address == arc.address
+    revision = eventually(lambda: arc.host.ask("publish").get("revision"), "an acknowledgement")
+    assert revision > lost
 
 
 def test_seats_that_were_replaced_during_a_reboot_succeed_others(lab):

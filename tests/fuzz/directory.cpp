@@ -84,7 +84,7 @@ std::vector<Script> request_seeds() {
     Script& seed = seeds.emplace_back().bytes({self});
     for (const wire::DirectoryRequest& request : std::vector<wire::DirectoryRequest>{
              wire::PutDescriptor{false, sample(2)}, wire::GetDescriptor{ring, key},
-             wire::AuditDescriptor{ring, key}}) {
+             wire::NoteDescriptor{sample(3)}, wire::AuditDescriptor{ring, key}}) {
       seed.bytes({kRequest}).message(request);
     }
     seed.bytes({std::uint8_t(kPeerRequest + (self + 1) % 8 * kSteps)});

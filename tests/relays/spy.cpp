@@ -52,6 +52,9 @@ struct Subject {
   std::string operator()(const wire::PutDescriptor& put) const {
     return "look " + hex(parse_descriptor(put.descriptor).value().certificate.blinded);
   }
+  std::string operator()(const wire::NoteDescriptor& note) const {
+    return (*this)(wire::PutDescriptor{.descriptor = note.descriptor});
+  }
   std::string operator()(const wire::Introduce& ask) const { return "intro " + hex(ask.token); }
   std::string operator()(const wire::Ride& ride) const {
     const auto request = wire::decode<wire::DirectoryRequest>(ride.lookup).value();

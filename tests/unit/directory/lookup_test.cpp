@@ -511,36 +511,6 @@ TEST(Lookup, AServiceThatAnOverloadKeepsFromPublishingCanBeNotFound) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(not_found), "not_found");
 }
 
-// A known issue: the promise is expected to fail.
-TEST(Lookup, AFetchCanKeepGivingARevisionThatWasNeverAcknowledged) {
-  Scene scene;
-  scene.published();
-  const auto seats = scene.seats();
-  // Only the first seat takes writes, and every quorum of readers has it.
-  scene.fate = [seats](const World::Message& message) {
-    const bool reads = message.kind == Kind::kGet;
-    return World::Fate{.request_lost = reads ? message.to == seats[3] || message.to == seats[4]
-                                             : message.to != seats[0]};
-  };
-  for (int i = 0; i < 8; ++i) scene.published();
-  const auto& first = scene.fetch();
-  ASSERT_EQ(scene.outcome(first), Outcome::kFound);
-  const Fetched lost = first.result->found;
-  ASSERT_EQ(count_of(scene.acknowledged(scene.period())), 1U);
-
-  scene.kill_service();
-  scene.kill(seats[0]);
-  scene.fate = [](const World::Message&) { return World::Fate{}; };
-  scene.published();
-  scene.run_signed(20s);
-  ASSERT_GT(count_of(scene.acknowledged(scene.period())), 1U);
-  ASSERT_LT(scene.acknowledged(scene.period()), lost.revision);
-  const auto& again = scene.look_up(
-      {.service = scene.identity.public_key(), .purpose = Lookup::Purpose::kFetch, .floor = lost});
-  scene.outcome(again);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(again.result->found.revision, lost.revision), "revision");
-}
-
 TEST(Lookup, ALateRingsDescriptorOutranksAHigherRevisionOnTheDerivedOne) {
   Scene scene({.relays = 40, .period = 600s, .into_period = 290s});
   scene.run(400s);

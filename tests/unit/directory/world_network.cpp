@@ -13,7 +13,10 @@ class World::SimulatedCourier final : public Courier {
   void ask(const NodeId& directory, Bytes request, Answered done) override {
     // A request begins with its kind.
     const bool between_seats = from_ < world_.service || from_ > world_.client;
-    const auto kind = between_seats ? Kind::kCatchUp : static_cast<Kind>(request.front());
+    auto kind = static_cast<Kind>(request.front());
+    // A fetch's notices fare as its questions do.
+    if (kind > Kind::kAudit) kind = Kind::kGet;
+    if (between_seats) kind = Kind::kCatchUp;
     ++world_.sent[kind];
     world_.send({{from_, world_.route(world_.node_of(directory)), kind},
                  std::move(request),
@@ -85,6 +88,7 @@ std::optional<Bytes> World::lie(const Parcel& parcel) {
         liar.last_sent = descriptor_digest(put.descriptor);
         return wire::Holding{standing(period), liar.last_sent};
       },
+      [](const wire::NoteDescriptor&) -> Reply { return wire::Holding{}; },
       [&](const wire::AuditDescriptor& audit) -> Reply {
         return wire::Holding{standing(audit.ring.period), liar.last_sent};
       }};

@@ -1,0 +1,106 @@
+// Revisions that a fetch has given, though they were never acknowledged.
+#include "story.h"
+#include "wire/codec.h"
+
+namespace lh {
+namespace {
+
+class Unacknowledged : public testing::Test, public Story {
+ protected:
+  // Only a takes the host's last revisions.
+  void die_after(int revisions) {
+    fill_others(true);
+    for (int i = 0; i < revisions; ++i) published();
+    kill_service();
+    run(1s);
+  }
+  void fill_others(bool full) {
+    for (const Node seat : {b, c, d, e, f, g}) disk(seat).failing = full;
+  }
+  // By a quorum that has a, which is then lost.
+  Fetched fetch_and_lose() {
+    cut_off({f, g});
+    const Seen& seen = fetch();
+    EXPECT_EQ(outcome(seen), Outcome::kFound);
+    EXPECT_GT(seen.result->found.revision, acknowledged(period()));
+    cut_off({});
+    kill(a);
+    fill_others(false);
+    return seen.result->found;
+  }
+  void expect_host_to_pass(const Fetched& lost) {
+    ASSERT_TRUE(publishes());
+    const Seen& again = look_up(
+        {.service = identity.public_key(), .purpose = Lookup::Purpose::kFetch, .floor = lost});
+    ASSERT_EQ(outcome(again), Outcome::kFound);
+    EXPECT_EQ(again.result->found.revision, acknowledged(period()));
+  }
+  void tell(Node seat, const Bytes& descriptor) {
+    directory(seat)->handle(wire::encode<wire::DirectoryRequest>(wire::NoteDescriptor{descriptor}),
+                            [](const Bytes&) {});
+  }
+  Bytes sealed(Revision revision) {
+    return seal_descriptor(identity.public_key(), delegation(period()), revision, {}, {}, random);
+  }
+};
+
+TEST_F(Unacknowledged, ARestartedHostPassesWhatAFetchHasGiven) {
+  die_after(8);
+  expect_host_to_pass(fetch_and_lose());
+}
+
+TEST_F(Unacknowledged, EvenIfEverySeatRestartsFirst) {
+  die_after(8);
+  const Fetched lost = fetch_and_lose();
+  settle();
+  restart_intact({b, c, d, e, f, g});
+  settle();
+  expect_host_to_pass(lost);
+}
+
+TEST_F(Unacknowledged, NoVisitorIsGivenItByTheSeatsThatWereTold) {
+  die_after(8);
+  fetch_and_lose();
+  const Seen& seen = visit();
+  ASSERT_EQ(outcome(seen), Outcome::kFound);
+  EXPECT_EQ(seen.result->found.revision, acknowledged(period()));
+}
+
+TEST_F(Unacknowledged, ARunningHostPassesATwinAtItsNextAudit) {
+  const Bytes twin = sealed(acknowledged(period()) + 1);
+  for (const Node seat : seats()) tell(seat, twin);
+  publisher()->audit_one();
+  run(1s);
+  EXPECT_EQ(acknowledged_count(), 2U);
+}
+
+TEST_F(Unacknowledged, AForgedNoticeHoldsUpNoHost) {
+  Bytes forged = sealed(9 * kRevisionsInCount);
+  forged.back() ^= 1;
+  for (const Node seat : seats()) tell(seat, forged);
+  EXPECT_TRUE(publishes());
+}
+
+TEST_F(Unacknowledged, SeatsThatAgreeAreToldNothing) {
+  sent.clear();
+  EXPECT_EQ(fetched(), 1U);
+  EXPECT_EQ(sent[Kind::kGet], 7U);
+}
+
+TEST(Notices, AFloodOfThemTakesBoundedRoom) {
+  ManualScheduler scheduler;
+  Disk disk;
+  MemoryStore store(scheduler, disk, 1ms);
+  Notices notices(store, Bytes{0});
+  Random random(1);
+  BlindedKey last;
+  for (std::size_t i = 0; i < 3 * Notices::kMost; ++i) {
+    last = random.draw<BlindedKey>();
+    notices.add({.key = last, .precedence = {.revision = 1}});
+  }
+  EXPECT_NE(notices.find({}, last), nullptr);
+  EXPECT_EQ(notices.take_changes().size(), Notices::kMost);
+}
+
+}  // namespace
+}  // namespace lh
