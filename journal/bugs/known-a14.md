@@ -44,3 +44,36 @@ authorities return, or the ring ends.
 stays open: that entry has a repair that was built, and the old fetches that it gave. Three that cannot write at once now count the
 same, which is a step back, since a newcomer needs a quorum to store its generation. So each such seat is now replaced after a minute, before others
 can join it. In a ring with no spare, two of them can take turns at a seat once a minute.
+
+## Three seats that cannot write, in 0.4.1
+
+**Cause.** A newcomer needs five seats that will never again count at the old generation, even after a restart. The [repair that was taken out](../reading-seats.md#seats-that-cannot-write) did without that, and gave an old fetch.
+
+**Fix.** A full disk can still make or rename an empty file. So such a seat keeps the generation in a [file's name](../../docs/protocol/directory.md#a-store-that-cannot-be-written), and tells the authorities that it can.
+They replace such seats two at a time, so that five stay sure.
+
+**Cost.** A name has no room for members. A relay that has used one, and restarts before its store works again, is one seat out after a recovery entry, until k others have caught up.
+
+**Not mended.** A read-only disk can keep nothing, and after a restart looks like one that was never told. And an arc with under k seats that can store is left alone, since on a shared volume its successors would be full too.
+
+**Test.** `test_seats.py::test_an_arc_with_three_seats_that_cannot_write_gets_another` is back as 0.3.0 had it, and fails on 0.4.0. `FullDisks.*` has the history that undid the earlier repair, and the same with a recovery entry.
+
+## Why no other arc that is short of a write quorum can be mended
+
+Say that seats beyond a write quorum are silent: three of seven, four of nine, two of six or one of five. With two liars they are a read quorum. They may be cut off, and not dead, with a client that has the old roster.
+It sees just what it would if the authorities and the other seats had crashed, and a fetch is owed then. So it gives what it is shown, and anything that the others have acknowledged meanwhile makes that fetch old.
+Nothing that the live seats or the authorities do can reach it.
+
+Trusting only a roster that lists one's incarnation does not help, since the silent seats have not restarted. Release 0.3.0 mended narrow rings because it allowed for no liar.
+So one of three must go: fetches with no authority, two liars, or this repair. The first two are promises.
+
+| Case | The same argument |
+|---|---|
+| An emptied newcomer beside two dead seats | It looks like one that never caught up. Its predecessor, the two dead and two liars may have been all five that acknowledged |
+| A 30% loss stops 27% of arcs' fetches, where 0.3.0 stopped 16% | That is the price of two liars on nine seats. Reading five and writing seven would give 10%, but stop 54% of arcs' acknowledgements. Thirteen seats would give 17%, for half as much work again |
+| Seats at their storage limit are not replaced | This one is a choice. A successor would have to copy the same junk, and a flood could then move seats until its own relays had them |
+
+## An earlier release's ring with two seats behind
+
+With a third late, three of five are out, which is past what a fetch is owed. If the other two crashed, nothing tells them from old copies, and the late one may be the only true holder.
+If they stopped cleanly, a farewell would show that only with the word that no later process was listed. Release 0.3.0's authorities gave that word. Today's roster names just the present process, so reading the farewells is not enough.

@@ -19,7 +19,6 @@ bool SeatRepair::cannot_store(const Roster& roster, const NodeId& id) const {
          found->second.at >= found->second.stored_at + roster.calendar().removal_delay();
 }
 
-// A newcomer needs enough seats that have stored its generation.
 bool SeatRepair::is_sure(const NodeId& id, const ArcOfPeriod& arc, Generation generation) const {
   const auto found = heard_.find(id);
   if (found == heard_.end()) return false;
@@ -28,20 +27,33 @@ bool SeatRepair::is_sure(const NodeId& id, const ArcOfPeriod& arc, Generation ge
          std::ranges::count(beat.seats.sure, arc) > 0;
 }
 
-bool SeatRepair::is_ready(const NodeId& id, const ArcOfPeriod& arc, Generation generation) const {
-  return is_sure(id, arc, generation) && !heard_.at(id).beat.seats.cannot_store;
+// A newcomer needs enough seats to seal its generation.
+bool SeatRepair::can_spare(const Roster& roster, const Ring& ring, Arc arc,
+                           const NodeId& failed) const {
+  const Generation generation = generation_of(roster, ring, arc);
+  const auto sure = [&](const NodeId& id) { return is_sure(id, {ring.period(), arc}, generation); };
+  std::size_t storing = 0;
+  std::size_t labelling = 0;
+  for (const NodeId& id : ring.seats(arc)) {
+    if (id == failed || !sure(id)) continue;
+    const wire::Beat& beat = heard_.at(id).beat;
+    if (!beat.seats.cannot_store) {
+      ++storing;
+    } else if (beat.extensions.find(wire::kSealsByLabel) && (id > failed || !sure(failed))) {
+      // Sure seats go in the order of their ids, so that fetches keep a quorum meanwhile.
+      ++labelling;
+    }
+  }
+  // Where most cannot store, a successor is no likelier to.
+  const std::size_t k = roster.parameters().k;
+  return storing >= k && storing + labelling >= ring.seal_quorum(k);
 }
 
 void SeatRepair::wish_replacing(const Roster& roster, const Ring& ring, const NodeId& failed,
                                 std::vector<wire::Wish>& wishes) const {
   std::vector<Arc> arcs = ring.arcs_of(failed);
-  const std::size_t stuck = std::erase_if(arcs, [&](Arc arc) {
-    const Generation generation = generation_of(roster, ring, arc);
-    const auto sources = std::ranges::count_if(ring.seats(arc), [&](const NodeId& id) {
-      return id != failed && is_ready(id, {ring.period(), arc}, generation);
-    });
-    return std::cmp_less(sources, ring.seal_quorum(roster.parameters().k));
-  });
+  const std::size_t stuck =
+      std::erase_if(arcs, [&](Arc arc) { return !can_spare(roster, ring, arc, failed); });
   if (stuck == 0) {
     wishes.emplace_back(wire::RemoveMember{ring.period(), failed});
     return;

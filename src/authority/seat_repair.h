@@ -23,8 +23,6 @@ class SeatRepair {
   bool cannot_store(const Roster& roster, const NodeId& id) const;
   // Whether it has lately said that it counts there.
   bool is_sure(const NodeId& id, const ArcOfPeriod& arc, Generation generation) const;
-  // And that it can store.
-  bool is_ready(const NodeId& id, const ArcOfPeriod& arc, Generation generation) const;
   void wish_replacing(const Roster& roster, const Ring& ring, const NodeId& failed,
                       std::vector<wire::Wish>& wishes) const;
 
@@ -35,6 +33,8 @@ class SeatRepair {
     // When it last could store, or else was first heard.
     Time stored_at;
   };
+
+  bool can_spare(const Roster& roster, const Ring& ring, Arc arc, const NodeId& failed) const;
 
   const Scheduler& scheduler_;
   std::map<NodeId, Heard> heard_;

@@ -10,6 +10,16 @@ bool trusts_roster(const SeatContext& context, const Seating& seating) {
   return !seating.unanimous || context.rings.lists(context.id, context.incarnation);
 }
 
+// Whether its label may have sealed a membership that a recovery entry has left out.
+bool may_have_forgotten(const SeatContext& context, const Seating& seating, Generation labelled) {
+  if (!context.rings.predates_recovery(seating.arc.ring) ||
+      labelled < ring_of(context, seating).record().height) {
+    return false;
+  }
+  const Epoch sure_in = epoch_of(sure_at(context, seating).value_or(0));
+  return sure_in <= epoch_of(labelled) && sure_in < epoch_of(seating.generation);
+}
+
 }  // namespace
 
 const Ring& ring_of(const SeatContext& context, const Seating& seating) {
@@ -60,10 +70,17 @@ std::optional<wire::DiskState> disk_state(const SeatContext& context, const Seat
   std::erase_if(record.memberships, [&](const wire::Membership& members) {
     return epoch_of(members.generation) == epoch_of(seating.generation);
   });
+  const Period period = seating.arc.ring.period;
+  if (const auto labelled = context.label.inherited(period)) {
+    if (context.rings.view()->height() < *labelled) return std::nullopt;
+    // Nobody can read a membership with no seats.
+    if (may_have_forgotten(context, seating, *labelled)) record.memberships.push_back({*labelled});
+  }
   const Shelf::ArcRecord* saved = shelf.saved_record(seating.arc, seating.seed);
-  return wire::DiskState{sure_at(context, seating),
-                         saved != nullptr && saved->generation >= seating.generation,
-                         shelf.incarnations(), std::move(record.memberships)};
+  const bool sealed = (saved != nullptr && saved->generation >= seating.generation) ||
+                      context.label.covers(period, seating.generation);
+  return wire::DiskState{sure_at(context, seating), sealed, shelf.incarnations(),
+                         std::move(record.memberships)};
 }
 
 }  // namespace lh

@@ -19,7 +19,8 @@ Directory::Directory(Scheduler& scheduler, Random& random, RosterRings& rings, S
                      Courier& peers, const Options& options)
     : sits_on_(options.sits_on),
       shelf_(scheduler, store, options.storage_limit, options.incarnation),
-      context_{scheduler,           random,         rings, peers, shelf_, options.id,
+      label_(options.label),
+      context_{scheduler,           random,         rings, peers, shelf_, label_, options.id,
                options.incarnation, scheduler.now()},
       subscription_(rings.view().subscribe([this] { review(); })),
       review_(scheduler) {
@@ -34,6 +35,7 @@ void Directory::review() {
   const Period oldest = rings.view().oldest_unexpired();
   shelf_.tidy(oldest, rings.view().oldest_by_estimate());
   unstored_.erase(unstored_.begin(), unstored_.lower_bound({{oldest}, {}}));
+  review_label();
 
   auto arcs = rings.arcs_of(context_.id);
   std::erase_if(arcs, std::not_fn(std::cref(sits_on_)));
@@ -42,6 +44,15 @@ void Directory::review() {
   for (const wire::ArcName& arc : arcs) {
     seats_.try_emplace(arc, context_, arc).first->second.review();
   }
+}
+
+// A label forgets members, so it is only for a store that has long been failing. Release 0.4.0
+// would not heed it.
+void Directory::review_label() {
+  if (shelf_.has_saved_records() && !shelf_.failure()) return label_.release();
+  const RosterRings& rings = context_.rings;
+  if (shelf_.failing_for() > rings.calendar().removal_delay() / 2 && rings.view().has_fixes())
+    label_.probe();
 }
 
 bool Directory::full() const { return shelf_.used() + kSmallDescriptor > shelf_.limit(); }
@@ -237,6 +248,8 @@ std::optional<Bytes> Directory::page(const NodeId& peer, const wire::CatchUpRequ
   }
   auto disk = disk_state(context_, *seating);
   if (!disk) return std::nullopt;
+  if (!disk->sealed && seating->find(peer)->joined > 0)
+    label_.raise(request.arc.ring.period, request.generation);
   wire::CatchUpReply reply{context_.incarnation, std::move(*disk)};
   const auto& held = request.held;
   auto listed = held.begin();

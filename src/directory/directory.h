@@ -14,6 +14,7 @@ class Directory {
     NodeId id;
     Incarnation incarnation;
     std::uint64_t storage_limit = 0;
+    SealLabel::Medium label;
     // Which of its seats it takes up. A simulation saves most of its time by keeping to one arc.
     std::function<bool(const wire::ArcName&)> sits_on = [](const auto&) { return true; };
   };
@@ -29,6 +30,8 @@ class Directory {
 
   std::vector<wire::ArcName> sure_arcs() const;
   SeatHealth health() const;
+  // Whether it can seal a generation though it cannot store.
+  bool seals_by_label() const { return label_.works(); }
   // Its own, or the last that its disk has while that refuses the new one. A disk that lacks the
   // one which a ring names looks as if it had been emptied. Nothing for a moment after a restart.
   std::optional<Incarnation> incarnation_to_list() const;
@@ -44,6 +47,7 @@ class Directory {
   using Reply = std::function<void(const wire::DirectoryReply&)>;
 
   void review();
+  void review_label();
 
   wire::SeatStanding standing(const Seating& seating) const;
   // Nothing unless this relay is a seat or a spare holder for that key.
@@ -64,6 +68,7 @@ class Directory {
 
   const std::function<bool(const wire::ArcName&)> sits_on_;
   Shelf shelf_;
+  SealLabel label_;
   const SeatContext context_;
   std::map<wire::ArcName, ArcSeat> seats_;
   // Keys whose stored descriptor it knows to be superseded, and has not managed to replace.

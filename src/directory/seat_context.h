@@ -3,6 +3,7 @@
 #include "base/random.h"
 #include "circuit/courier.h"
 #include "directory/rings.h"
+#include "directory/seal_label.h"
 #include "directory/shelf.h"
 
 namespace lh {
@@ -15,6 +16,7 @@ struct SeatContext {
   // Carries CatchUpRequests to the other seats, as this relay.
   Courier& peers;
   Shelf& shelf;
+  const SealLabel& label;
   NodeId id;
   Incarnation incarnation;
   Time started;

@@ -15,6 +15,13 @@ std::size_t file_limit(std::uint64_t storage_limit) {
   return (std::min(storage_limit, kMebibyte << 20) / kMebibyte * 4 + 1024) * kMebibyte;
 }
 
+SealLabel::Medium label_at(Loop& loop, const Path& path) {
+  return {read_label(path), [&loop, path](const std::string& text, DiskDone done) {
+            run_on_disk(
+                loop, [=] { write_label(path, text); }, std::move(done));
+          }};
+}
+
 }  // namespace
 
 struct DirectoryServer::State {
@@ -26,7 +33,8 @@ struct DirectoryServer::State {
             loop.open_store(options.state / "descriptors.lmdb", file_limit(options.storage_limit))),
         peers(loop, links, roster),
         directory(loop, random, rings, *store, peers,
-                  {options.id, options.incarnation, options.storage_limit}) {}
+                  {options.id, options.incarnation, options.storage_limit,
+                   label_at(loop, options.state / "sealed")}) {}
 
   const NodeId id;
   Random random;
@@ -51,6 +59,8 @@ void DirectoryServer::handle(ByteSpan request, std::function<void(Bytes)> reply)
 }
 
 SeatHealth DirectoryServer::health() const { return state_->directory.health(); }
+
+bool DirectoryServer::seals_by_label() const { return state_->directory.seals_by_label(); }
 
 std::optional<Incarnation> DirectoryServer::incarnation_to_list() const {
   return state_->directory.incarnation_to_list();

@@ -33,6 +33,7 @@ class DirectoryServer {
 
   // For the check-in.
   SeatHealth health() const;
+  bool seals_by_label() const;
   std::optional<Incarnation> incarnation_to_list() const;
 
   // Why it cannot store descriptors now, or is not yet sure of its arcs.

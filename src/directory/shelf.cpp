@@ -247,6 +247,7 @@ void Shelf::finish(const std::optional<std::string>& failure) {
     saved_records_ = *batch.records;
     saved_incarnation_ = past_.incarnations.front();
   }
+  if (!failure_) failing_since_ = scheduler_.now();
   failure_ = failure;
   // After a failure only a new write or `tidy` tries again, so that a full disk is not spun on.
   if (!waiting_.empty() ||

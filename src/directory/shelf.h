@@ -93,6 +93,8 @@ class Shelf {
   std::size_t count() const { return count_; }
   // Why the last commit failed, if it did.
   const std::optional<std::string>& failure() const { return failure_; }
+  Duration failing_for() const { return failure_ ? scheduler_.now() - failing_since_ : 0s; }
+  bool has_saved_records() const { return records_ == saved_records_; }
 
  private:
   struct OldArcMark {
@@ -167,6 +169,7 @@ class Shelf {
   Period oldest_derived_{};
   bool may_have_expired_ = false;
   std::optional<std::string> failure_;
+  Time failing_since_{};
   std::vector<Write> waiting_;
   std::optional<Batch> committing_;
   Timer flush_;

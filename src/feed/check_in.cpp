@@ -170,6 +170,7 @@ void CheckIn::beat(Contact& contact) {
                   view_.chain().head()};
   beat.seats.sure.resize(std::min(beat.seats.sure.size(), kMostSureArcs));
   if (const auto load = options_.load ? options_.load() : std::nullopt) beat.extensions.set(*load);
+  if (options_.seals_by_label()) beat.extensions.set(wire::kSealsByLabel, {});
   contact.talk->send(wire::encode<wire::CheckInMessage>(beat));
 }
 

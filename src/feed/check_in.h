@@ -27,6 +27,7 @@ class CheckIn {
     // From the operator, for authorities that have moved. The roster then comes over that link.
     std::vector<AuthorityCard> cards;
     std::function<SeatHealth()> seat_health;
+    std::function<bool()> seals_by_label = [] { return false; };
     std::function<std::optional<wire::LoadReport>()> load;
   };
 

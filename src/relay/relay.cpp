@@ -67,6 +67,7 @@ Relay::Relay(Loop& loop, const Options& options)
            .contact = options.contact,
            .cards = options.cards,
            .seat_health = [this] { return directory_.health(); },
+           .seals_by_label = [this] { return directory_.seals_by_label(); },
            .load =
                [this] { return load_.report(own_class(), loop_.now(), links_.traffic().sent); }}),
       seen_(roster_.current()),

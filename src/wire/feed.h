@@ -93,6 +93,9 @@ struct Beat {
   LH_FIELDS(height, seats, head, extensions)
 };
 
+// An empty extension of Beat. The relay cannot store, but can still seal a newcomer's generation.
+inline constexpr ExtensionTag kSealsByLabel = may_ignore(2);
+
 using CheckInMessage = OneOf<Kind<0, Enrol>, Kind<1, Beat>, LaterKinds>;
 
 // What one authority makes of a relay.

@@ -293,6 +293,18 @@ def test_a_seat_that_cannot_write_is_replaced_before_two_more_fail(lab):
     arc.refuse_writes(*arc.seats[:3], refuse=False)
 
 
+def test_an_arc_with_three_seats_that_cannot_write_gets_another(lab):
+    clocks = SteppedClocks(lab)
+    arc = Arc(lab, "--period", f"{period_ending_in(10000)}s")
+    arc.refuse_writes(*arc.seats[:3])
+    with suppress(TimeoutExpired):
+        run("publish", "--state", arc.host.state, timeout=3)
+    eventually(lambda: all("cannot write" in str(seat.status()) for seat in arc.seats[:3]))
+    clocks.step(REMOVAL_DELAY, arc.network)
+    eventually(lambda: "error" not in arc.host.ask("publish"), "an acknowledgement")
+    arc.refuse_writes(*arc.seats[:3], refuse=False)
+
+
 def publish_without_quorum(arc):
     def try_once():
         answer = arc.host.ask("publish")
@@ -326,15 +338,11 @@ def test_a_replaced_seat_that_returns_stands_in_for_one_that_lets_nobody_copy_it
 
 
 @known_issue
-@pytest.mark.parametrize("loss", ["dead", "cannot write"])
-def test_an_arc_that_loses_three_seats_at_once_gets_others(lab, loss):
+def test_an_arc_that_loses_three_seats_at_once_gets_others(lab):
     clocks = SteppedClocks(lab)
     arc = Arc(lab, "--period", f"{period_ending_in(10000)}s")
-    if loss == "dead":
-        arc.network.kill(*arc.seats[:3])
-        wait_until_down(arc.network, *arc.seats[:3])
-    else:
-        arc.refuse_writes(*arc.seats[:3])
+    arc.network.kill(*arc.seats[:3])
+    wait_until_down(arc.network, *arc.seats[:3])
     clocks.step(REMOVAL_DELAY, arc.network)
     assert arc.client.get(arc.address) == b"hello"
     publish_without_quorum(arc)

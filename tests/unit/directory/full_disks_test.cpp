@@ -9,6 +9,20 @@ class FullDisks : public testing::Test, public Story {
   void fill(const Nodes& relays, bool full = true) {
     for (const Node relay : relays) disk(relay).failing = full;
   }
+  // They find out by a publish, and the authorities have time to act.
+  void fill_for_good(const Nodes& relays) {
+    fill(relays);
+    publish();
+    run_signed(120s);
+  }
+  // Five are full. Three of them are replaced, and only f, g and the newcomers get a revision.
+  void publish_past_five() {
+    fill_for_good({a, b, c, d, e});
+    for (const Node full : {a, b, c}) replace(full);
+    settle();
+    ASSERT_TRUE(publishes());
+    kill_service();
+  }
 };
 
 TEST_F(FullDisks, ThoseThatWereFullFromOneStartToTheNextDoNotLookEmptied) {
@@ -37,6 +51,60 @@ TEST_F(FullDisks, AProcessIsListedOnceItsDiskNamesIt) {
   fill({a}, false);
   settle();
   EXPECT_TRUE(listed(a));
+}
+
+TEST_F(FullDisks, ThreeOrFourAreReplacedAndFetchesGoOnMeanwhile) {
+  fill({a, b, c, d});
+  publish();
+  for (int i = 0; i < 500; ++i) {
+    run(250ms);
+    ASSERT_GE(std::ranges::count_if(seats(), [this](Node seat) { return sure(seat, period()); }),
+              5);
+  }
+  EXPECT_TRUE(publishes());
+  EXPECT_EQ(fetched(), acknowledged_count());
+}
+
+TEST_F(FullDisks, ThreeThatAreReadOnlyKeepTheirSeatsForFetches) {
+  for (const Node relay : {a, b, c}) disk(relay).read_only = true;
+  fill_for_good({a, b, c});
+  EXPECT_EQ(counts.replacements, 0U);
+  EXPECT_GT(fetched(), 0U);
+}
+
+TEST_F(FullDisks, AnArcWhereMostAreFullIsLeftAlone) {
+  fill_for_good({a, b, c, d, e});
+  EXPECT_EQ(counts.replacements, 0U);
+}
+
+TEST_F(FullDisks, ThoseThatRestartCutOffWithAClientGiveItNoOldRevision) {
+  publish_past_five();
+  cut_off({a, b, c, d, e, client});
+  for (const Node full : {a, b, c, d, e}) restart(full, 0);
+  restart_client(0);
+  settle();
+  EXPECT_EQ(fetched(), 0U);
+}
+
+TEST_F(FullDisks, NorDoTheyAfterARecoveryEntryThatLeavesOutTheirReplacement) {
+  publish_past_five();
+  kill_all(seats());
+  kill_all({a, b, c});
+  recover(0);
+  fill({a, b, c, d, e}, false);
+  for (const Node full : {a, b, c, d, e}) restart(full, newest());
+  settle();
+  EXPECT_EQ(fetched(), 0U);
+}
+
+TEST_F(FullDisks, OnceTheyCanWriteAgainNeitherARestartNorARecoveryEntryStopsThem) {
+  publish_past_five();
+  fill({a, b, c, d, e}, false);
+  settle(15s);
+  restart_intact({a, b, c, d, e});
+  recover(0);
+  settle();
+  EXPECT_EQ(fetched(), acknowledged_count());
 }
 
 }  // namespace

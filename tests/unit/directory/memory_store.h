@@ -11,6 +11,9 @@ struct Disk {
   std::map<Bytes, Bytes> records;
   bool failing = false;
   bool unreadable = false;
+  std::optional<std::string> label;
+  // Even the label cannot change.
+  bool read_only = false;
 };
 
 // A commit reaches the disk after `delay`, and is reported after as long again. Destroying the

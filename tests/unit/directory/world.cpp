@@ -75,6 +75,12 @@ void World::start_relay(Node process, std::size_t roster) {
   machine.store = std::make_unique<MemoryStore>(scheduler, machine.disk, random.between(1ms, 20ms));
   machine.peers = courier(process);
   Directory::Options its{machine.id, machine.incarnation, options.storage_limit};
+  its.label = {machine.disk.label, [this, &machine](const std::string& text, const DiskDone& done) {
+                 if (machine.disk.read_only)
+                   return after(5ms, [done] { done("Read-only file system"); });
+                 machine.disk.label = text;
+                 after(5ms, [done] { done(std::nullopt); });
+               }};
   if (options.only_service_arcs) {
     its.sits_on = [this, &view = *machine.view](const wire::ArcName& one) {
       return one.index == arc_on(*view->ring(one.ring.period));

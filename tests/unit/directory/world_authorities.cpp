@@ -105,20 +105,24 @@ void World::send_beat(Node process, Duration delay) {
       if (directory(process) != nullptr) send_beat(process, delay);
     });
   }
-  after(delay,
-        [=, this, incarnation = nodes_[process].incarnation,
-         beat = wire::Beat{rosters_[known(process)]->height(), directory(process)->health()}] {
-          // A connection ends with its process.
-          if (incarnation != nodes_[process].incarnation) return;
-          nodes_[relay_of(process)].enrolled = {process, *to_list};
-          repair_.hear(id(process), beat);
-        });
+  wire::Beat beat{rosters_[known(process)]->height(), directory(process)->health()};
+  if (directory(process)->seals_by_label()) beat.extensions.set(wire::kSealsByLabel, {});
+  after(delay, [=, this, incarnation = nodes_[process].incarnation] {
+    // A connection ends with its process.
+    if (incarnation != nodes_[process].incarnation) return;
+    nodes_[relay_of(process)].enrolled = {process, *to_list};
+    repair_.hear(id(process), beat);
+  });
 }
 
 void World::tick(unsigned count) {
   after(250ms, [=, this] { tick(count + 1); });
   // To save time, only while a beat may change something.
-  const bool any_down = roster().count(Purpose::kAny) < options.relays;
+  const auto long_failing = [](const Machine& machine) {
+    return machine.directory && machine.directory->shelf().failing_for() > 20s;
+  };
+  const bool any_down =
+      roster().count(Purpose::kAny) < options.relays || std::ranges::any_of(nodes_, long_failing);
   for (Node node = 0; count % 8 == 0 && node < nodes_.size(); ++node) {
     if (directory(node) == nullptr) continue;
     if (any_down || roster().find(id(node))->incarnation != directory(node)->incarnation_to_list())
@@ -139,7 +143,9 @@ void World::agree() {
       restarts.emplace_back(wire::MarkUp{line.id, machine.enrolled->second});
       continue;
     }
-    if (line.up() || scheduler.wall() < *line.down_since + calendar().removal_delay()) continue;
+    if (line.up() ? !repair_.cannot_store(roster(), line.id)
+                  : scheduler.wall() < *line.down_since + calendar().removal_delay())
+      continue;
     for (const RingPtr& ring : roster().rings()) {
       const Arc ours = arc(ring->period()).index;
       if (!ring->sits_on(line.id, ours)) continue;
