@@ -304,6 +304,23 @@ void Census::wish_removals(const RelayInfo& relay, std::vector<wire::Wish>& wish
   }
 }
 
+// Whether k directories that are marked up have not been heard since the ring fell due. They may
+// have crashed too lately for a mark.
+bool Census::awaits_founders(Period period) const {
+  const Calendar calendar = view_->calendar();
+  const WallTime due = calendar.announcement(period);
+  const Duration waited = view_.now() - due;
+  if (waited >=
+      std::min<Duration>(kDoubtOfAMinority, (calendar.publishing_deadline(period) - due) / 8))
+    return false;
+  const auto unheard = [&](const RelayInfo& listed) {
+    const Watched* relay = find(listed.id);
+    return listed.up() && listed.directory &&
+           (relay == nullptr || relay->heard + waited < scheduler_.now());
+  };
+  return std::ranges::count_if(view_->relays(), unheard) >= view_->parameters().k;
+}
+
 void Census::wish_rings(std::vector<wire::Wish>& wishes) const {
   const Roster& roster = *view_.current();
   if (!may_draw(roster.state()) || !has_enough_for_ring(roster)) return;
@@ -320,9 +337,8 @@ void Census::wish_rings(std::vector<wire::Wish>& wishes) const {
   const Calendar calendar = roster.calendar();
   const Period now = calendar.period_at(view_.now());
   for (const Period period : {now, next(now)}) {
-    if (!roster.ring(period) && view_.now() >= calendar.announcement(period)) {
-      wishes.emplace_back(wire::AnnounceRing{period});
-    }
+    if (roster.ring(period) || view_.now() < calendar.announcement(period)) continue;
+    if (period == now || !awaits_founders(period)) wishes.emplace_back(wire::AnnounceRing{period});
   }
 }
 

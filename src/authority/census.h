@@ -70,6 +70,7 @@ class Census {
   bool is_damped(const Watched& relay);
   void wish_listing(Watched& relay, std::vector<wire::Wish>& wishes);
   void wish_removals(const RelayInfo& relay, std::vector<wire::Wish>& wishes) const;
+  bool awaits_founders(Period period) const;
   void wish_rings(std::vector<wire::Wish>& wishes) const;
 
   Scheduler& scheduler_;

@@ -74,6 +74,7 @@ Shelf::Shelf(Scheduler& scheduler, Store& store, std::uint64_t limit, Incarnatio
   incarnations.insert(incarnations.begin(), incarnation);
   incarnations.resize(std::min(incarnations.size(), kIncarnationsKept));
   recount();
+  least_used_ = used_;
   flush_soon();
 }
 
@@ -109,9 +110,13 @@ void Shelf::write(std::vector<Item> items, Source source, Written done) {
 
 bool Shelf::may_copy(const NodeId& peer, std::uint64_t bytes) {
   if (used_ <= limit_ / 2) overdrafts_.clear();
+  least_used_ = std::min(least_used_, used_);
   if (bytes == 0 || used_ + bytes <= limit_) return true;
   std::uint64_t& overdraft = overdrafts_[peer];
-  if (used_ / 2 >= limit_ || overdraft >= limit_ / kOverdraftShares) return false;
+  if (used_ / 2 >= limit_) return false;
+  // Shares are not stored. Those after a restart are of the room that is left, and so leave some.
+  const std::uint64_t room = limit_ - (std::max(least_used_, limit_) - limit_);
+  if (overdraft >= room / kOverdraftShares) return false;
   overdraft += bytes;
   return true;
 }

@@ -158,6 +158,7 @@ class Shelf {
   std::size_t count_ = 0;
   // What each peer has brought past the limit, since it was last half empty.
   std::map<NodeId, std::uint64_t> overdrafts_;
+  std::uint64_t least_used_ = 0;
   Past past_;
   std::optional<Incarnation> saved_incarnation_;
   const Farewell farewell_;

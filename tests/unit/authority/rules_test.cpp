@@ -395,8 +395,7 @@ TEST_F(Rules, NoRingIsFoundedOnRelaysThatHaveAllFallenSilentAtOnce) {
   }
 }
 
-// A known issue: the promise is expected to fail.
-TEST_F(Rules, ARingCanBeFoundedOnRelaysThatCrashedSecondsBefore) {
+TEST_F(Rules, NoArcIsFoundedOnRelaysThatCrashedSecondsBefore) {
   found(24);
   const Period coming = next(roster().rings().back()->period());
   run(roster().calendar().announcement(coming) - clock_.wall() - 2s);
@@ -410,7 +409,7 @@ TEST_F(Rules, ARingCanBeFoundedOnRelaysThatCrashedSecondsBefore) {
     most_dead =
         std::max(most_dead, std::ranges::count_if(drawn->seats(static_cast<Arc>(arc)), dead));
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(most_dead, 3), "most_dead");
+  EXPECT_LT(most_dead, 3);
 }
 
 TEST_F(LongRules, ADerivedRingHasSpareHoldersThoughEveryFounderHasLeft) {

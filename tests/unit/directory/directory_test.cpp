@@ -101,29 +101,53 @@ TEST(Directory, WhenFullDeclinesNewServicesButNotOldOnesOrCatchingUp) {
   EXPECT_EQ(scene.directory(seats[0])->shelf().count(), 3U);
 }
 
-TEST(Directory, OnePeerWithJunkNeitherFillsASeatsDiskNorKeepsItFromCatchingUp) {
-  constexpr std::uint64_t kLimit = 20 * kLargeDescriptor;
-  Scene scene({.storage_limit = kLimit, .only_service_arcs = true});
-  const auto seats = scene.seats();
-  // The same ring, where junk pays no toll.
-  Scene roomy({.only_service_arcs = true});
-  for (int i = 0; i < 60; ++i) roomy.store_large(roomy.neighbour(roomy.period()));
-  roomy.run(1s);
-  scene.crash(seats[0]);
-  scene.disk(seats[0]) = roomy.disk(seats[0]);
-  // With no quorum yet, the seat has time to copy it all.
-  scene.fate = [&](const World::Message& message) {
-    return World::Fate{.request_lost = message.to != seats[0]};
-  };
-  for (const auto seat : {seats[0], seats[1]}) scene.restart(seat, 0);
-  scene.run(20s);
-  const Shelf& shelf = scene.directory(seats[1])->shelf();
-  EXPECT_GT(shelf.used(), kLimit);
-  EXPECT_LT(shelf.used(), kLimit + kLimit / 4 + wire::kCatchUpPageSize + kLargeDescriptor);
+// The first seat has three times the limit. With no quorum, the second has time to copy it all.
+class PeerWithJunk : public testing::Test {
+ protected:
+  static constexpr std::uint64_t kLimit = 100 * kLargeDescriptor;
 
-  scene.fate = [](const World::Message&) { return World::Fate{}; };
-  scene.run(10s);
-  EXPECT_TRUE(scene.sure(seats[1], scene.period()));
+  PeerWithJunk() {
+    // The same ring, where junk pays no toll.
+    Scene roomy({.only_service_arcs = true});
+    for (int i = 0; i < 300; ++i) roomy.store_large(roomy.neighbour(roomy.period()));
+    roomy.run(1s);
+    scene_.crash(seats_[0]);
+    scene_.disk(seats_[0]) = roomy.disk(seats_[0]);
+    scene_.fate = [this](const World::Message& message) {
+      return World::Fate{.request_lost = message.to != seats_[0]};
+    };
+    scene_.restart(seats_[0], 0);
+    restart_second();
+  }
+  void restart_second() {
+    scene_.restart(seats_[1], 0);
+    scene_.run(20s);
+  }
+  std::uint64_t used() const { return scene_.directory(seats_[1])->shelf().used(); }
+  bool catches_up() {
+    scene_.fate = [](const World::Message&) { return World::Fate{}; };
+    scene_.run(10s);
+    return scene_.sure(seats_[1], scene_.period());
+  }
+
+  Scene scene_{{.storage_limit = kLimit, .only_service_arcs = true}};
+  const std::vector<World::Node> seats_ = scene_.seats();
+};
+
+TEST_F(PeerWithJunk, NeitherFillsASeatsDiskNorKeepsItFromCatchingUp) {
+  EXPECT_GT(used(), kLimit);
+  EXPECT_LT(used(), kLimit + kLimit / 4 + wire::kCatchUpPageSize + kLargeDescriptor);
+  EXPECT_TRUE(catches_up());
+}
+
+TEST_F(PeerWithJunk, GetsASmallerShareAtEachRestart) {
+  for (int i = 0; i < 4; ++i) restart_second();
+  EXPECT_LT(used(), 2 * kLimit);
+}
+
+// A known issue: the promise is expected to fail.
+TEST_F(PeerWithJunk, CanFillASeatToItsLimitWithNoToll) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(used(), kLimit), "used");
 }
 
 TEST(Directory, ChargesWorkForSpaceAsItFills) {

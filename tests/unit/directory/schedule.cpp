@@ -13,7 +13,7 @@ constexpr int kNeighbours = 9;
 
 // A third begin near a rollover or an announcement.
 World::Options options_for(std::uint64_t seed, const Schedule::Shape& shape) {
-  const Duration before = 1s * static_cast<int>(1 + seed % 67);
+  const std::chrono::seconds before = 1s * static_cast<int>(1 + seed % 67);
   const Duration near = (seed % 9 == 0 ? kPeriod / 2 : kPeriod) - before;
   return {.seed = seed,
           .k = shape.k,
@@ -22,7 +22,8 @@ World::Options options_for(std::uint64_t seed, const Schedule::Shape& shape) {
           .relays = std::size_t{shape.seats} + 4,
           .period = kPeriod,
           .into_period = seed % 3 == 0 ? near : 1s,
-          .only_service_arcs = true};
+          .only_service_arcs = true,
+          .fixes_start_after = shape.crosses_start ? std::optional(before) : std::nullopt};
 }
 
 }  // namespace

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "schedule.h"
+#include "story.h"
 #include "support/setting.h"
 
 namespace lh {
@@ -72,7 +73,7 @@ void expect_promises_kept(const Totals& totals) {
   EXPECT_GT(totals.counts.acknowledgements, totals.schedules);
   EXPECT_GT(totals.counts.fetches, totals.schedules);
   EXPECT_GT(totals.counts.replacements, totals.schedules / 2);
-  EXPECT_GT(totals.owed_with_seats_dead, totals.schedules / 16);
+  EXPECT_GT(totals.owed_with_seats_dead, totals.schedules / 8);
 }
 
 TEST(Simulation, KeepsThePromises) {
@@ -96,6 +97,29 @@ TEST(Simulation, KeepsThemOnRingsThatLackFamilies) {
 
 TEST(Simulation, KeepsThemOnARingOfAnEarlierRelease) {
   expect_promises_kept(run_schedules({3, 5, true}, 30));
+}
+
+TEST(Simulation, KeepsThemAcrossTheStartOfTheFixes) {
+  expect_promises_kept(run_schedules({.crosses_start = true}, 67));
+  Schedule schedule(0, {.crosses_start = true});
+  World& world = schedule.world();
+  EXPECT_FALSE(world.rings(world.client).view().has_fixes());
+  schedule.run();
+  EXPECT_TRUE(world.rings(world.client).view().has_fixes());
+}
+
+// Or a seat would be left unsure by the simulated authority's fault, as once with seed 2,173,188.
+TEST(Simulation, ListsARestartThoughAReplacementIsRefused) {
+  Story story;
+  story.acceptable = [](const Roster&) { return false; };
+  story.kill(story.a);
+  story.run_signed(70s);
+  const auto copy = story.copy(story.b);
+  story.crash(story.b);
+  story.settle();
+  EXPECT_EQ(story.holder(story.b), copy);
+  EXPECT_TRUE(story.sure(copy, story.period()));
+  EXPECT_EQ(story.counts.replacements, 0U);
 }
 
 // scripts/plant shows the same for each rule, by building the directory without it.

@@ -23,7 +23,9 @@ World::World(const Options& options)
                             std::chrono::floor<std::chrono::milliseconds>(options.into_period);
   rosters_.push_back(std::make_shared<Roster>(RosterState{.parameters = network_.parameters}));
   std::vector<wire::Change> listings;
-  if (options.has_fixes) listings.emplace_back(wire::SetParameter{kStartOfFixes, kAtFounding});
+  std::uint64_t start = kAtFounding;
+  if (const auto delay = options.fixes_start_after) start = value_from(scheduler.wall() + *delay);
+  if (options.has_fixes) listings.emplace_back(wire::SetParameter{kStartOfFixes, start});
   for (Node relay = 0; relay < options.relays; ++relay) {
     Machine& machine = nodes_[relay];
     nodes_[twin_of(relay)].id = machine.id = random.draw<NodeId>();
@@ -210,9 +212,8 @@ void World::kill_host(Node host) {
 const World::Seen& World::look_up(LookupRequest request) {
   note_acknowledgements();
   Seen& seen = seen_.emplace_back();
-  // A visit asks one seat fewer than a fetch, and so outlasts only one false seat.
-  const bool judged = request.service == identity.public_key() &&
-                      (request.purpose == Lookup::Purpose::kFetch || false_seats() <= 1);
+  const bool ours = request.service == identity.public_key();
+  const bool is_fetch = request.purpose == Lookup::Purpose::kFetch;
   const Period asked = calendar().period_at(rings(client).view().now());
   seen.lookup = std::make_unique<Lookup>(scheduler, random, rings(client), courier(client),
                                          std::move(request));
@@ -225,7 +226,8 @@ const World::Seen& World::look_up(LookupRequest request) {
                           start = scheduler.now()](const LookupResult& result) {
     seen.result = result;
     seen.took = scheduler.now() - start;
-    if (judged) check_result(result, asked, owed);
+    // A visit needs one seat fewer than a fetch, and so outlasts only one false answer.
+    if (ours && (is_fetch || false_seats(start) <= 1)) check_result(result, asked, owed);
     seen.lookup.reset();
   };
   return seen;

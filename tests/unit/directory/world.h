@@ -52,6 +52,8 @@ class World {
     // Relays take up no seat on an arc that the service is not on, to save time.
     bool only_service_arcs = false;
     bool has_fixes = true;
+    // If not at the founding.
+    std::optional<std::chrono::seconds> fixes_start_after;
   };
 
   explicit World(const Options& options);
@@ -245,7 +247,8 @@ class World {
   void tick(unsigned count);
   void agree();
 
-  std::size_t false_seats() const;
+  // Of those that have answered the client since then.
+  std::size_t false_seats(Time since) const;
   void note_acknowledgements();
   void check_result(const LookupResult& result, Period asked, Acknowledged owed);
 
@@ -263,6 +266,7 @@ class World {
   std::list<Timer> timers_;
   std::vector<Parcel> held_;
   std::vector<Machine> nodes_;
+  std::map<Node, Time> answered_client_at_;
   Acknowledged acknowledged_;
   std::list<Seen> seen_;
   std::array<Host, 2> hosts_;

@@ -14,9 +14,11 @@ Revision World::acknowledged(Period period) const {
   return acknowledged_.contains(period) ? acknowledged_.at(period).rbegin()->first : 0;
 }
 
-std::size_t World::false_seats() const {
-  return liars.size() +
-         std::ranges::count_if(copied, [this](Node relay) { return !liars.contains(relay); });
+std::size_t World::false_seats(Time since) const {
+  return std::ranges::count_if(answered_client_at_, [&](const auto& answered) {
+    const auto& [relay, when] = answered;
+    return when >= since && (liars.contains(relay) || copied.contains(relay));
+  });
 }
 
 void World::note_acknowledgements() {

@@ -100,6 +100,7 @@ void World::deliver(const Parcel& parcel, const Courier::Answered& reply) {
   const Message message = parcel.message;
   Directory* const to = directory(message.to);
   if (to == nullptr) return reply(std::nullopt);
+  if (message.from == client) answered_client_at_[relay_of(message.to)] = scheduler.now();
   if (liars.contains(relay_of(message.to))) return reply(lie(parcel));
   if (message.kind == Kind::kCatchUp)
     return to->handle_peer(id(message.from), parcel.request, reply);
