@@ -16,6 +16,6 @@ Relays that crashed in the last seconds before a draw were still founders. So on
 
 **Cost.** A ring can be late by as long as the doubt lasts. With the default period there are two hours to spare.
 
-**Test.** `Rules.NoRingIsFoundedOnRelays*`, and `Rules.NoArcIsFoundedOnRelaysThatCrashedSecondsBefore`, which was expected to fail.
+**Test.** `Rules.NoRingIsFoundedOnRelays*`, and `Rules.NoArcIsFoundedOnRelaysThatCrashedSecondsBefore`, which fails without the wait. As an expected failure it had one live directory, from which no ring can be drawn.
 
 **In 0.4.0.** That is still k seats out, and so past the bounds of [quorums that share k seats](../wider-quorums.md). With three dead, the other four now give visits their results.

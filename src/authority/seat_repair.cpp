@@ -28,8 +28,8 @@ bool SeatRepair::is_sure(const NodeId& id, const ArcOfPeriod& arc, Generation ge
 }
 
 // A newcomer needs enough seats to seal its generation.
-bool SeatRepair::can_spare(const Roster& roster, const Ring& ring, Arc arc,
-                           const NodeId& failed) const {
+bool SeatRepair::can_spare(const Roster& roster, const Ring& ring, Arc arc, const NodeId& failed,
+                           bool by_labels) const {
   const Generation generation = generation_of(roster, ring, arc);
   const auto sure = [&](const NodeId& id) { return is_sure(id, {ring.period(), arc}, generation); };
   std::size_t storing = 0;
@@ -39,7 +39,8 @@ bool SeatRepair::can_spare(const Roster& roster, const Ring& ring, Arc arc,
     const wire::Beat& beat = heard_.at(id).beat;
     if (!beat.seats.cannot_store) {
       ++storing;
-    } else if (beat.extensions.find(wire::kSealsByLabel) && (id > failed || !sure(failed))) {
+    } else if (by_labels && beat.extensions.find(wire::kSealsByLabel) &&
+               (id > failed || !sure(failed))) {
       // Sure seats go in the order of their ids, so that fetches keep a quorum meanwhile.
       ++labelling;
     }
@@ -51,14 +52,18 @@ bool SeatRepair::can_spare(const Roster& roster, const Ring& ring, Arc arc,
 
 void SeatRepair::wish_replacing(const Roster& roster, const Ring& ring, const NodeId& failed,
                                 std::vector<wire::Wish>& wishes) const {
-  std::vector<Arc> arcs = ring.arcs_of(failed);
-  const std::size_t stuck =
-      std::erase_if(arcs, [&](Arc arc) { return !can_spare(roster, ring, arc, failed); });
-  if (stuck == 0) {
+  const std::vector<Arc> arcs = ring.arcs_of(failed);
+  if (std::ranges::all_of(arcs,
+                          [&](Arc arc) { return can_spare(roster, ring, arc, failed, true); })) {
     wishes.emplace_back(wire::RemoveMember{ring.period(), failed});
     return;
   }
-  for (const Arc arc : arcs) wishes.emplace_back(wire::ReplaceSeat{ring.period(), failed, arc});
+  // A member that is up and stays in the ring can succeed another, so full ones would take turns.
+  const bool by_labels = !roster.up(failed);
+  for (const Arc arc : arcs) {
+    if (can_spare(roster, ring, arc, failed, by_labels))
+      wishes.emplace_back(wire::ReplaceSeat{ring.period(), failed, arc});
+  }
 }
 
 }  // namespace lh

@@ -34,7 +34,8 @@ class SeatRepair {
     Time stored_at;
   };
 
-  bool can_spare(const Roster& roster, const Ring& ring, Arc arc, const NodeId& failed) const;
+  bool can_spare(const Roster& roster, const Ring& ring, Arc arc, const NodeId& failed,
+                 bool by_labels) const;
 
   const Scheduler& scheduler_;
   std::map<NodeId, Heard> heard_;

@@ -396,20 +396,14 @@ TEST_F(Rules, NoRingIsFoundedOnRelaysThatHaveAllFallenSilentAtOnce) {
 }
 
 TEST_F(Rules, NoArcIsFoundedOnRelaysThatCrashedSecondsBefore) {
-  found(24);
+  found(45);
   const Period coming = next(roster().rings().back()->period());
   run(roster().calendar().announcement(coming) - clock_.wall() - 2s);
   while (silent_.size() < 7) silent_.insert(roster().pick(random_, Purpose::kDirectory)->id);
   run(2min);
   const RingPtr drawn = roster().ring(coming);
   ASSERT_TRUE(drawn);
-  std::ptrdiff_t most_dead = 0;
-  for (std::size_t arc = 0; arc < drawn->arcs(); ++arc) {
-    const auto dead = [this](const NodeId& id) { return silent_.contains(id); };
-    most_dead =
-        std::max(most_dead, std::ranges::count_if(drawn->seats(static_cast<Arc>(arc)), dead));
-  }
-  EXPECT_LT(most_dead, 3);
+  for (const NodeId& id : silent_) EXPECT_FALSE(drawn->has(id));
 }
 
 TEST_F(LongRules, ADerivedRingHasSpareHoldersThoughEveryFounderHasLeft) {

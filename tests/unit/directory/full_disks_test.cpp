@@ -53,16 +53,19 @@ TEST_F(FullDisks, AProcessIsListedOnceItsDiskNamesIt) {
   EXPECT_TRUE(listed(a));
 }
 
-TEST_F(FullDisks, ThreeOrFourAreReplacedAndFetchesGoOnMeanwhile) {
-  fill({a, b, c, d});
-  publish();
-  for (int i = 0; i < 500; ++i) {
-    run(250ms);
-    ASSERT_GE(std::ranges::count_if(seats(), [this](Node seat) { return sure(seat, period()); }),
-              5);
+TEST(FullDisksOnEveryArc, ThreeOrFourAreReplacedAndFetchesKeepAQuorumMeanwhile) {
+  for (std::uint64_t seed = 0; seed < 8; ++seed) {
+    Scene scene({.seed = seed});
+    scene.published();
+    for (std::size_t i = 0; i < 3 + seed % 2; ++i) scene.disk(scene.seats()[i]).failing = true;
+    scene.publish();
+    const auto sure = [&](World::Node seat) { return scene.sure(seat, scene.period()); };
+    for (int i = 0; i < 500; ++i) {
+      scene.run(250ms);
+      ASSERT_GE(std::ranges::count_if(scene.seats(), sure), 5) << seed;
+    }
+    EXPECT_EQ(scene.published().trouble, "") << seed;
   }
-  EXPECT_TRUE(publishes());
-  EXPECT_EQ(fetched(), acknowledged_count());
 }
 
 TEST_F(FullDisks, ThreeThatAreReadOnlyKeepTheirSeatsForFetches) {
@@ -105,6 +108,13 @@ TEST_F(FullDisks, OnceTheyCanWriteAgainNeitherARestartNorARecoveryEntryStopsThem
   recover(0);
   settle();
   EXPECT_EQ(fetched(), acknowledged_count());
+}
+
+TEST_F(FullDisks, TwoDeadSeatsAreReplacedBesideOne) {
+  kill(a);
+  kill(b);
+  fill_for_good({c});
+  EXPECT_TRUE(publishes());
 }
 
 }  // namespace

@@ -276,7 +276,7 @@ TEST_F(Outages, ARestartNeedsNoSeatToWrite) {
 }
 
 TEST_F(Outages, TwoAreKeptBesideOneThatCannotStoreTheNewGeneration) {
-  disk(c).failing = true;
+  disk(c).failing = disk(c).read_only = true;
   ASSERT_TRUE(publishes());
   die_for_good({a, b});
   EXPECT_EQ(counts.replacements, 0U);

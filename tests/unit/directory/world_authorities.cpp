@@ -160,7 +160,10 @@ void World::agree() {
           RosterEdit(roster()).relieved(*ring, change).digest() == ring->digest()) {
         continue;
       }
-      changes.emplace_back(change);
+      // One that is up would otherwise succeed another.
+      changes.push_back(removed && line.up()
+                            ? wire::Change(wire::RemoveMembers{ring->period(), {line.id}})
+                            : change);
     }
   }
   if (!restarts.empty()) sign(restarts);
