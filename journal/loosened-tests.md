@@ -34,7 +34,7 @@ These are the verdicts of a model checker who wrote none of them. They come from
 | `StolenKeysInShortPeriods.AVisitorCanRefuseKeys…`, removed | With cause: 0.4.0 [cannot read](bugs/upgraded-standby-refused.md) the ledger of a generation that has proofs |
 | `test_restart_returns_only_when_the_new_process_answers`, removed | Its successor asks the same of real processes |
 | The model of clients takes out the checksum when it edits | The old test was wrong: 0.4.0's guide already said to |
-| The directory's worlds begin with `fixes1` | Same assertions. CI runs no schedule from before that start. Run once that way, all 470 pass |
+| The directory's worlds begin with `fixes1` | Same assertions. Since this verdict, `Simulation.KeepsThemAcrossTheStartOfTheFixes` begins before that start |
 | Expected failures that became plain tests; bridges' keys; all others | As strict, or stricter |
 
 ## Loosened earlier
@@ -45,7 +45,7 @@ These are the verdicts of a model checker who wrote none of them. They come from
 | `test_a_visit_to_a_dead_host_asks_each_point_once` | eca4c4b5 | Restored to five attempts. 60 runs of 60 pass on a loaded machine |
 | `test_a_minute_of_faults` | 4ad856bd | **Still looser.** It has the same rules, but runs on a quiet machine |
 | `test_a_full_service_is_busy_until_it_freezes` | eca4c4b5 | **Still looser:** 6.5 s for 2. The promise allows 6 s for a slow host |
-| The directory's check of schedules | 1bf4bc1f | **Still looser** for visits, which it holds to one liar. The old count of seats that lack a revision was wrong: it counted a liar twice |
+| The directory's check of schedules | 1bf4bc1f | **Still looser** for visits, which it holds to one liar, as is promised. Since this verdict it counts only the liars that answered that visit. The old count of seats that lack a revision was wrong: it counted a liar twice |
 | Three checkers that copied the rule for catching up | 1bf4bc1f | The old ones were wrong, and today's are stricter. They are [not wholly independent](reading-seats.md#the-checkers-came-first) |
 | `test_a_vote_on_the_cap…` | bce0dade | Restored: a vote raises a weight again, though not past the default cap. 20 runs of 20 pass |
 | `GuardsInUse.AStatedCapacityIsSpread…` | 45995111 | The old test was wrong, since it hung on one seed. Today three of five must meet its 1.3 s. They take 1.05 to 1.15 s |
@@ -59,4 +59,4 @@ These are the verdicts of a model checker who wrote none of them. They come from
 | `Lag.PingsSeldom…` | aa99dd71 | **Still looser,** by design: exactly 15 pings after a late pong, for 13 |
 | `Publisher.AnAuditAsksEverySeat` | 246ba11d | Restored, as `Publisher.ARoundOfAuditsAsksEverySeatOnce`. A round is now one call for each seat |
 | The roster's schedules with liars may need a recovery | 3d47e2a8 | **Still looser.** They are excused only if too few authorities have a record |
-| The floor on `owed_with_seats_dead` | 1bf4bc1f | Stricter for the usual ring, at 1/4 for 1/8. **Still looser** for other shapes, at 1/16 |
+| The floor on `owed_with_seats_dead` | 1bf4bc1f | Stricter for the usual ring, at 1/4 for 1/8. Other shapes had 1/16, and have since got 1/8 back |

@@ -70,8 +70,8 @@ Neither could draw its next ring, but nor can such a ring replace those seats if
 A repair was built, worked on real processes, and was taken out again. If all n seats answered, a newcomer needed none to store its generation. I argued that an old quorum then
 needs k disks that failed to store it and restarted, and called those lost data. A review showed the plain case: five full disks, three replaced, a new revision, and the five restart cut off
 with a client. That fetch is old, though no byte was ever lost. Demanding that four store it narrows this to three full disks and two old ones, which is still inside the bound of k−1.
-A disk that cannot change looks after a restart like one that was never told, so only a witness could help, and the authorities may be down. An error is better than an old revision, so this
-stall stays. [The patch](reading-seats-unwritable.patch) has the repair.
+A disk that cannot change looks after a restart like one that was never told, so only a witness could help, and the authorities may be down. An error is better than an old revision.
+[The patch](reading-seats-unwritable.patch) has that repair. Full disks were [mended later](bugs/known-a14.md#three-seats-that-cannot-write-in-041), and read-only ones still stall.
 
 ## Nine seats
 

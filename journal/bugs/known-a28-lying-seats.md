@@ -17,3 +17,6 @@ a descriptor, or vouches falsely for another. No seat can forge one, and a visit
 **In 0.4.0.** Cured by [quorums that share k seats](../wider-quorums.md): seven seats outlast two liars, not one. `Liars.*` and
 `test_seats.py::test_a_lying_seat_makes_no_fetch_old` replace that test. Three liars are past the bound, and
 `Liars.ThreeOnOneArcCanMakeAFetchOld` is expected to fail.
+
+No rule outlasts three on seven seats. Say that a to e acknowledge revision 2 while f and g are out, as is promised. Then d and e are out, and a, b and c show revision 1, as f and g do.
+The client sees just what it would if there had been no revision 2, and a fetch is owed then. Each further liar takes one more seat in the arc and in both quorums, which moves the bound and does not end it.

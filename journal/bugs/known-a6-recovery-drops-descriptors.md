@@ -50,3 +50,6 @@ stays stopped until they return or its ring ends, where a new ring used to mend 
 
 **In 0.4.0.** The outage that was left is cured by [quorums that share k seats](../wider-quorums.md): any five disks will do, whoever lost power or is a newcomer
 (`RecoveryEntry.*`). An arc still waits while three of the seats that it had in lost entries are dead.
+
+That wait cannot be ended. Those three and two liars may have acknowledged a revision that no live honest disk has, and the live seats cannot tell that from none. A fetch would then be old.
+Nor may a host start afresh: the three may be cut off, and with the liars be a quorum for a client that has not heard of the recovery. Three seats are out, so no fetch is owed.

@@ -20,3 +20,12 @@ first write looks the same, and a copy of a running relay has none. Restoring on
 
 **Test.** `test_seats.py::test_seats_that_all_come_back_from_old_copies_give_no_old_revision`, which is
 expected to fail.
+
+**With seven seats** it takes three bad disks, and the argument stands for each witness that there could be:
+
+| Witness | Why not |
+|---|---|
+| The host | A fetch is owed with the service dead. A live host already mends it at an audit |
+| The authorities, by listing each relay's last process | A copy of a running relay names that process too. Restarts would wait for an authority |
+| Other relays, told of each write before it is acknowledged | They are more seats, and the same restore can take them. Told later, they miss the last revision |
+| The relay's own machine | A snapshot of the machine restores that too. An inode's change would also call every moved folder emptied |

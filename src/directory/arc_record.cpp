@@ -74,7 +74,8 @@ std::optional<wire::DiskState> disk_state(const SeatContext& context, const Seat
   if (const auto labelled = context.label.inherited(period)) {
     if (context.rings.view()->height() < *labelled) return std::nullopt;
     // Nobody can read a membership with no seats.
-    if (may_have_forgotten(context, seating, *labelled)) record.memberships.push_back({*labelled});
+    if (may_have_forgotten(context, seating, *labelled))
+      record.memberships.emplace_back().generation = *labelled;
   }
   const Shelf::ArcRecord* saved = shelf.saved_record(seating.arc, seating.seed);
   const bool sealed = (saved != nullptr && saved->generation >= seating.generation) ||

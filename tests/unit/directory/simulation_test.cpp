@@ -92,11 +92,11 @@ TEST(Simulation, KeepsThemWithAKOfTwo) { expect_promises_kept(run_schedules({2, 
 
 TEST(Simulation, KeepsThemOnRingsThatLackFamilies) {
   for (const Schedule::Shape shape : {Schedule::Shape{3, 5}, {3, 6}, {4, 9}})
-    expect_promises_kept(run_schedules(shape, 30));
+    expect_promises_kept(run_schedules(shape, 45));
 }
 
 TEST(Simulation, KeepsThemOnARingOfAnEarlierRelease) {
-  expect_promises_kept(run_schedules({3, 5, true}, 30));
+  expect_promises_kept(run_schedules({3, 5, true}, 45));
 }
 
 TEST(Simulation, KeepsThemAcrossTheStartOfTheFixes) {
