@@ -53,6 +53,8 @@ can join it. In a ring with no spare, two of them can take turns at a seat once 
 They replace such seats two at a time, so that five stay sure.
 
 **Cost.** A name has no room for members. A relay that has used one, and restarts before its store works again, is one seat out after a recovery entry, until k others have caught up.
+Three such seats stop an arc that used to go on fetching: `FullDisks.ThoseThatRestartFirst*` is expected to fail.
+A trial build used the label at any failed commit, and failed disks three times as often and six times as long. Of its 16,000 schedules none gave an old revision, and 94 failed an owed fetch, all after a recovery entry.
 
 **Not mended.** A read-only disk can keep nothing, and after a restart looks like one that was never told. And an arc with under k seats that can store is left alone, since on a shared volume its successors would be full too.
 

@@ -11,6 +11,7 @@ namespace {
 // Expiry comes with time alone, even when the roster stands still.
 constexpr Duration kReviewInterval = 5s;
 constexpr Duration kUsualCatchUp = 10s;
+constexpr Duration kWaitForOtherSeals = 4s;
 constexpr Duration kUsualCommit = 500ms;
 
 }  // namespace
@@ -49,10 +50,19 @@ void Directory::review() {
 // A label forgets members, so it is only for a store that has long been failing. Release 0.4.0
 // would not heed it.
 void Directory::review_label() {
+  if (!shelf_.failure()) asked_to_seal_.clear();
   if (shelf_.has_saved_records() && !shelf_.failure()) return label_.release();
   const RosterRings& rings = context_.rings;
   if (shelf_.failing_for() > rings.calendar().removal_delay() / 2 && rings.view().has_fixes())
     label_.probe();
+}
+
+// Only for a newcomer that goes on asking, since the other seats' seals are often enough.
+void Directory::raise_label(const Seating& seating) {
+  if (!shelf_.failure()) return;
+  const Time now = context_.scheduler.now();
+  const Time first = asked_to_seal_.try_emplace(seating.generation, now).first->second;
+  if (now >= first + kWaitForOtherSeals) label_.raise(seating.arc.ring.period, seating.generation);
 }
 
 bool Directory::full() const { return shelf_.used() + kSmallDescriptor > shelf_.limit(); }
@@ -248,8 +258,7 @@ std::optional<Bytes> Directory::page(const NodeId& peer, const wire::CatchUpRequ
   }
   auto disk = disk_state(context_, *seating);
   if (!disk) return std::nullopt;
-  if (!disk->sealed && seating->find(peer)->joined > 0)
-    label_.raise(request.arc.ring.period, request.generation);
+  if (!disk->sealed && seating->find(peer)->joined > 0) raise_label(*seating);
   wire::CatchUpReply reply{context_.incarnation, std::move(*disk)};
   const auto& held = request.held;
   auto listed = held.begin();

@@ -48,6 +48,7 @@ class Directory {
 
   void review();
   void review_label();
+  void raise_label(const Seating& seating);
 
   wire::SeatStanding standing(const Seating& seating) const;
   // Nothing unless this relay is a seat or a spare holder for that key.
@@ -69,6 +70,8 @@ class Directory {
   const std::function<bool(const wire::ArcName&)> sits_on_;
   Shelf shelf_;
   SealLabel label_;
+  // When a newcomer first asked at each generation that the store has failed to take.
+  std::map<Generation, Time> asked_to_seal_;
   const SeatContext context_;
   std::map<wire::ArcName, ArcSeat> seats_;
   // Keys whose stored descriptor it knows to be superseded, and has not managed to replace.

@@ -1,4 +1,6 @@
 // Seats that answer, but whose disks take no writes.
+#include <gtest/gtest-spi.h>
+
 #include "story.h"
 
 namespace lh {
@@ -19,7 +21,7 @@ class FullDisks : public testing::Test, public Story {
   void publish_past_five() {
     fill_for_good({a, b, c, d, e});
     for (const Node full : {a, b, c}) replace(full);
-    settle();
+    settle(15s);
     ASSERT_TRUE(publishes());
     kill_service();
   }
@@ -115,6 +117,17 @@ TEST_F(FullDisks, TwoDeadSeatsAreReplacedBesideOne) {
   kill(b);
   fill_for_good({c});
   EXPECT_TRUE(publishes());
+}
+
+// A known issue: the promise is expected to fail.
+TEST_F(FullDisks, ThoseThatRestartFirstCanStopTheirArcAfterARecoveryEntry) {
+  publish_past_five();
+  restart_intact({a, b, c, d, e});
+  fill({a, b, c, d, e}, false);
+  recover(0);
+  settle(30s);
+  const auto revision = fetched();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(revision, acknowledged_count()), "revision");
 }
 
 }  // namespace
