@@ -50,7 +50,7 @@ can join it. In a ring with no spare, two of them can take turns at a seat once 
 **Cause.** A newcomer needs five seats that will never again count at the old generation, even after a restart. The [repair that was taken out](../reading-seats.md#seats-that-cannot-write) did without that, and gave an old fetch.
 
 **Fix.** A full disk can still make or rename an empty file. So such a seat keeps the generation in a [file's name](../../docs/protocol/directory.md#a-store-that-cannot-be-written), and tells the authorities that it can.
-They replace such seats two at a time, so that five stay sure.
+They replace such seats two at a time, so that five stay sure. In a ring with no spare, full seats then took turns every 2 s, and no newcomer had time to catch up. So each now keeps a seat for at least 30 s.
 
 **Cost.** A name has no room for members. A relay that has used one, and restarts before its store works again, is one seat out after a recovery entry, until k others have caught up.
 Three such seats stop an arc that used to go on fetching: `FullDisks.ThoseThatRestartFirst*` is expected to fail.
@@ -58,7 +58,7 @@ A trial build used the label at any failed commit, and failed disks three times 
 
 **Not mended.** A read-only disk can keep nothing, and after a restart looks like one that was never told. And an arc with under k seats that can store is left alone, since on a shared volume its successors would be full too.
 
-**Test.** `test_seats.py::test_an_arc_with_three_seats_that_cannot_write_gets_another` is back as 0.3.0 had it, and fails on 0.4.0. `FullDisks.*` has the history that undid the earlier repair, and the same with a recovery entry.
+**Test.** `test_seats.py::test_an_arc_with_three_seats_that_cannot_write_gets_another` is back, and fails on 0.4.0. `FullDisks.*` has the history that undid the earlier repair, and the same with a recovery entry.
 
 ## Why no other arc that is short of a write quorum can be mended
 

@@ -6,11 +6,22 @@
 #include "roster/generation.h"
 
 namespace lh {
+namespace {
+
+// In a ring with no spare, full seats succeed each other. Other newcomers need time in between.
+constexpr Duration kShortestTenure = 30s;
+
+}  // namespace
 
 void SeatRepair::hear(const NodeId& id, const wire::Beat& beat) {
   const Time now = scheduler_.now();
   Heard& heard = heard_.try_emplace(id, Heard{.stored_at = now}).first->second;
-  heard = {beat, now, beat.seats.cannot_store ? heard.stored_at : now};
+  heard.beat = beat;
+  heard.at = now;
+  if (!beat.seats.cannot_store) heard.stored_at = now;
+  if (now < heard.sampled_at + kShortestTenure) return;
+  heard.older_height = std::exchange(heard.newer_height, beat.height);
+  heard.sampled_at = now;
 }
 
 bool SeatRepair::cannot_store(const Roster& roster, const NodeId& id) const {
@@ -22,8 +33,8 @@ bool SeatRepair::cannot_store(const Roster& roster, const NodeId& id) const {
 bool SeatRepair::is_sure(const NodeId& id, const ArcOfPeriod& arc, Generation generation) const {
   const auto found = heard_.find(id);
   if (found == heard_.end()) return false;
-  const auto& [beat, at, stored_at] = found->second;
-  return scheduler_.now() < at + 2 * kBeatEvery && beat.height >= generation &&
+  const wire::Beat& beat = found->second.beat;
+  return scheduler_.now() < found->second.at + 2 * kBeatEvery && beat.height >= generation &&
          std::ranges::count(beat.seats.sure, arc) > 0;
 }
 
@@ -31,6 +42,11 @@ bool SeatRepair::is_sure(const NodeId& id, const ArcOfPeriod& arc, Generation ge
 bool SeatRepair::can_spare(const Roster& roster, const Ring& ring, Arc arc, const NodeId& failed,
                            bool by_labels) const {
   const Generation generation = generation_of(roster, ring, arc);
+  const auto is_new = [&](const SeatState& seat) {
+    return seat.id == failed && heard_.contains(failed) &&
+           seat.joined > heard_.at(failed).older_height;
+  };
+  if (roster.up(failed) && std::ranges::any_of(ring.states(arc), is_new)) return false;
   const auto sure = [&](const NodeId& id) { return is_sure(id, {ring.period(), arc}, generation); };
   std::size_t storing = 0;
   std::size_t labelling = 0;

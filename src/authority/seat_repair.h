@@ -32,6 +32,10 @@ class SeatRepair {
     Time at;
     // When it last could store, or else was first heard.
     Time stored_at;
+    // Two samples of its roster's height, and when the newer was taken.
+    Height older_height = 0;
+    Height newer_height = 0;
+    Time sampled_at = Time::min();
   };
 
   bool can_spare(const Roster& roster, const Ring& ring, Arc arc, const NodeId& failed,

@@ -301,6 +301,8 @@ def test_an_arc_with_three_seats_that_cannot_write_gets_another(lab):
         run("publish", "--state", arc.host.state, timeout=3)
     eventually(lambda: all("cannot write" in str(seat.status()) for seat in arc.seats[:3]))
     clocks.step(REMOVAL_DELAY, arc.network)
+    founders = {seat.id for seat in arc.seats}
+    eventually(lambda: set(arc.fetch().get("directories", [])) - founders, "a successor")
     eventually(lambda: "error" not in arc.host.ask("publish"), "an acknowledgement")
     arc.refuse_writes(*arc.seats[:3], refuse=False)
 

@@ -70,6 +70,20 @@ TEST(FullDisksOnEveryArc, ThreeOrFourAreReplacedAndFetchesKeepAQuorumMeanwhile) 
   }
 }
 
+TEST(FullDisksOnEveryArc, ThreeInARingWithOneSpareSeldomTakeTurns) {
+  for (std::uint64_t seed = 0; seed < 8; ++seed) {
+    Scene scene({.seed = seed, .relays = 9});
+    // It is of one family with another.
+    ASSERT_TRUE(scene.remove(0));
+    scene.run_signed(10s);
+    for (int i = 0; i < 3; ++i) scene.disk(scene.seats()[i]).failing = true;
+    scene.publish();
+    scene.run_signed(200s);
+    EXPECT_GT(scene.acknowledged(scene.period()), 0U) << seed;
+    EXPECT_LE(scene.counts.replacements, 15U) << seed;
+  }
+}
+
 TEST_F(FullDisks, ThreeThatAreReadOnlyKeepTheirSeatsForFetches) {
   for (const Node relay : {a, b, c}) disk(relay).read_only = true;
   fill_for_good({a, b, c});

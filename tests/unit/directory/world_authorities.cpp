@@ -160,8 +160,10 @@ void World::agree() {
           RosterEdit(roster()).relieved(*ring, change).digest() == ring->digest()) {
         continue;
       }
+      const bool has_spares =
+          ring->following(ours, 3, [](const NodeId&) { return true; }).size() == 3;
       // One that is up would otherwise succeed another.
-      changes.push_back(removed && line.up()
+      changes.push_back(removed && line.up() && has_spares
                             ? wire::Change(wire::RemoveMembers{ring->period(), {line.id}})
                             : change);
     }
