@@ -50,7 +50,7 @@ can join it. In a ring with no spare, two of them can take turns at a seat once 
 **Cause.** A newcomer needs five seats that will never again count at the old generation, even after a restart. The [repair that was taken out](../reading-seats.md#seats-that-cannot-write) did without that, and gave an old fetch.
 
 **Fix.** A full disk can still make or rename an empty file. So such a seat keeps the generation in a [file's name](../../docs/protocol/directory.md#a-store-that-cannot-be-written), and tells the authorities that it can.
-They replace such seats two at a time, so that five stay sure. In a ring with no spare, full seats then took turns every 2 s, and no newcomer had time to catch up. So each now keeps a seat for at least 30 s.
+They replace such seats two at a time, so that five stay sure. In a ring with no spare, full seats then took turns every 2 s, and no newcomer had time to catch up. So each now keeps a seat for at least 30 s. A broken connection no longer restarts its removal delay.
 
 **Cost.** A name has no room for members. A relay that has used one, and restarts before its store works again, is one seat out after a recovery entry, until k others have caught up.
 Three such seats stop an arc that used to go on fetching: `FullDisks.ThoseThatRestartFirst*` is expected to fail.

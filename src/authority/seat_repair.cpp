@@ -24,6 +24,17 @@ void SeatRepair::hear(const NodeId& id, const wire::Beat& beat) {
   heard.sampled_at = now;
 }
 
+void SeatRepair::forget(const NodeId& id) {
+  const auto found = heard_.find(id);
+  if (found == heard_.end()) return;
+  if (!found->second.beat.seats.cannot_store) {
+    heard_.erase(found);
+    return;
+  }
+  // If it returns and still cannot store, its removal delay does not begin again.
+  found->second.at = Time::min();
+}
+
 bool SeatRepair::cannot_store(const Roster& roster, const NodeId& id) const {
   const auto found = heard_.find(id);
   return found != heard_.end() &&

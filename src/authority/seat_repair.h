@@ -17,7 +17,7 @@ class SeatRepair {
 
   void hear(const NodeId& id, const wire::Beat& beat);
   // Its process may have ended.
-  void forget(const NodeId& id) { heard_.erase(id); }
+  void forget(const NodeId& id);
 
   // Whether it has said so for the removal delay.
   bool cannot_store(const Roster& roster, const NodeId& id) const;
