@@ -49,15 +49,19 @@ bool SeatRepair::is_sure(const NodeId& id, const ArcOfPeriod& arc, Generation ge
          std::ranges::count(beat.seats.sure, arc) > 0;
 }
 
+bool SeatRepair::has_had_turn(const Roster& roster, const Ring& ring, Arc arc,
+                              const NodeId& failed) const {
+  const auto heard = heard_.find(failed);
+  if (!roster.up(failed) || heard == heard_.end()) return true;
+  return std::ranges::none_of(ring.states(arc), [&](const SeatState& seat) {
+    return seat.id == failed && seat.joined > heard->second.older_height;
+  });
+}
+
 // A newcomer needs enough seats to seal its generation.
 bool SeatRepair::can_spare(const Roster& roster, const Ring& ring, Arc arc, const NodeId& failed,
                            bool by_labels) const {
   const Generation generation = generation_of(roster, ring, arc);
-  const auto is_new = [&](const SeatState& seat) {
-    return seat.id == failed && heard_.contains(failed) &&
-           seat.joined > heard_.at(failed).older_height;
-  };
-  if (roster.up(failed) && std::ranges::any_of(ring.states(arc), is_new)) return false;
   const auto sure = [&](const NodeId& id) { return is_sure(id, {ring.period(), arc}, generation); };
   std::size_t storing = 0;
   std::size_t labelling = 0;
@@ -80,15 +84,17 @@ bool SeatRepair::can_spare(const Roster& roster, const Ring& ring, Arc arc, cons
 void SeatRepair::wish_replacing(const Roster& roster, const Ring& ring, const NodeId& failed,
                                 std::vector<wire::Wish>& wishes) const {
   const std::vector<Arc> arcs = ring.arcs_of(failed);
-  if (std::ranges::all_of(arcs,
-                          [&](Arc arc) { return can_spare(roster, ring, arc, failed, true); })) {
+  const auto due = [&](Arc arc) { return has_had_turn(roster, ring, arc, failed); };
+  const auto spared = [&](Arc arc) { return can_spare(roster, ring, arc, failed, true); };
+  // One seat that is due is enough, since others that take turns may keep giving it new ones.
+  if ((arcs.empty() || std::ranges::any_of(arcs, due)) && std::ranges::all_of(arcs, spared)) {
     wishes.emplace_back(wire::RemoveMember{ring.period(), failed});
     return;
   }
   // A member that is up and stays in the ring can succeed another, so full ones would take turns.
   const bool by_labels = !roster.up(failed);
   for (const Arc arc : arcs) {
-    if (can_spare(roster, ring, arc, failed, by_labels))
+    if (due(arc) && can_spare(roster, ring, arc, failed, by_labels))
       wishes.emplace_back(wire::ReplaceSeat{ring.period(), failed, arc});
   }
 }

@@ -38,6 +38,7 @@ class SeatRepair {
     Time sampled_at = Time::min();
   };
 
+  bool has_had_turn(const Roster& roster, const Ring& ring, Arc arc, const NodeId& failed) const;
   bool can_spare(const Roster& roster, const Ring& ring, Arc arc, const NodeId& failed,
                  bool by_labels) const;
 

@@ -155,7 +155,8 @@ void World::agree() {
         return std::ranges::count(wishes, wish) > 0;
       };
       const bool removed = wished(wire::RemoveMember{ring->period(), line.id});
-      const wire::ReplaceSeats change{ring->period(), line.id, {ours}};
+      wire::ReplaceSeats change{ring->period(), line.id, {ours}};
+      if (removed && line.up()) change.arcs = ring->arcs_of(line.id);
       if ((!removed && !wished(wire::ReplaceSeat{ring->period(), line.id, ours})) ||
           RosterEdit(roster()).relieved(*ring, change).digest() == ring->digest()) {
         continue;
