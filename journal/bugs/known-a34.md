@@ -42,7 +42,7 @@ If the quorum has no descriptor at all, a fetch says `no_quorum`. It used to giv
 
 **Cost.** One more round trip for a fetch whose first five seats disagree, as during a publish. Up to 2 MB of a relay's memory and disk.
 
-**Bounds.** Three of the seats that knew must not all lose the notice before the host returns: by lying, a lost disk, replacement, running 0.4.0, or a flood of 256 other notices.
+**Bounds.** A fetch whose 25 s end while it is telling gives its result anyway, since that is owed. Three of the seats that knew must not all lose the notice before the host returns: by lying, a lost disk, replacement, running 0.4.0, or a flood of 256 other notices.
 A host that was acknowledged *before* the fetch, without ever hearing the one holder, passes the revision at an audit, and those are up to 30 minutes apart. No fetch can avoid that case,
 since beside two silent seats it looks just like an acknowledged revision that two liars hide.
 

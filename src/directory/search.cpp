@@ -412,6 +412,8 @@ std::optional<Period> Search::present_period() const {
 
 void Search::give_up() {
   if (result_) return;
+  // It has had its quorum, and is owed though the notices are slow.
+  if (telling_) return end(LookupResult::Outcome::kFound);
   const bool saw_invalid = std::ranges::any_of(asked_, &Asked::lied);
   end(saw_invalid && !best_ && floor() == nullptr ? LookupResult::Outcome::kBadDescriptor
                                                   : LookupResult::Outcome::kNoQuorum);
