@@ -35,12 +35,13 @@ If the quorum has no descriptor at all, a fetch says `no_quorum`. It used to giv
 
 | Other cure | Why not |
 |---|---|
+| Tell silent seats too | Built. After a restart of all relays at 1,000 packets a second, two seeds of ten failed an owed fetch. Telling those that answer late failed one of six |
 | Forget the floor | A running client would go back |
 | Write it back as a Put | Every visitor would get a dead host's points. Seats refuse twins, and full ones ask tolls |
 | A restarted host skips 1,000 counts | It passes another host's descriptor unseen, and a second restart meets the same fault |
 | Give the lowest revision that a read quorum allows | With two seats silent, one seat's word must still be taken |
 
-**Cost.** One more round trip for a fetch whose first five seats disagree, as during a publish. Up to 2 MB of a relay's memory and disk.
+**Cost.** One more round trip for a fetch whose first five seats disagree, as during a publish. If one of those five then falls silent, the fetch takes its whole 25 s. Up to 2 MB of a relay's memory and disk.
 
 **Bounds.** A fetch whose 25 s end while it is telling gives its result anyway, since that is owed. Three of the seats that knew must not all lose the notice before the host returns: by lying, a lost disk, replacement, running 0.4.0, or a flood of 256 other notices.
 A host that was acknowledged *before* the fetch, without ever hearing the one holder, passes the revision at an audit, and those are up to 30 minutes apart. No fetch can avoid that case,

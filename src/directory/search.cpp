@@ -269,7 +269,8 @@ Time Search::tell_seats() {
   Time wake = Time::max();
   for (const SeatState& seat : seating_.seats) {
     Asked& asked = entry(seat.id);
-    if (asked.being_told || asked.knows == digest) continue;
+    // In an overload, notices to silent seats would hold up the lookup's other questions.
+    if (!asked.standing || asked.being_told || asked.knows == digest) continue;
     if (asked.tell_at > context_.scheduler.now()) {
       wake = std::min(wake, asked.tell_at);
     } else {
