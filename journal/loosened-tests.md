@@ -8,8 +8,8 @@ These are the verdicts of a model checker who wrote none of them. They come from
 |---|---|
 | The promises on a second host and on SIGHUP | **Looser** in words. The first now excepts `--shared` and a first host that is unwell, which the round's list of promises does not. The second excepts streams whose service, access or keys a reload takes away, which that list's "other streams" allows. Other pages already said both |
 | `Simulation.AnArcCanStayStoppedAfterAStorm`, an expected failure, removed | **Looser:** its four seeds were dropped, and not kept as a plain test. [Both causes](bugs/arc-stays-stopped-after-storm.md) have smaller tests. The fix shifts every schedule, so the seeds no longer give the same storms |
-| `Outages.TwoAreKeptBesideOneThatCannotStore…`; the case "cannot write" of `test_an_arc_that_loses_three_seats_at_once…` | Stricter for full disks, which are [now replaced](bugs/known-a14.md). **Looser** for read-only ones, which still stop acknowledgements and have no expected failure. The first test and `FullDisks.ThreeThatAreReadOnlyKeepTheirSeats…` **assert as right** that nobody is replaced |
-| `Lookup.AFetchCanKeepGivingARevision…`, an expected failure, removed | Stricter for its story: `Unacknowledged.ARestartedHostPasses…` demands the acknowledged revision. **Looser** as a record: the [cases that are left](bugs/known-a34.md#fetches) have no expected failure, and the known issue is gone |
+| `Outages.TwoAreKeptBesideOneThatCannotStore…`; the case "cannot write" of `test_an_arc_that_loses_three_seats_at_once…` | Stricter for full disks, which are [now replaced](bugs/known-a14.md). **Looser** for read-only ones, which still stop acknowledgements and had lost their expected failure, which is now restored. The first test and `FullDisks.ThreeThatAreReadOnlyKeepTheirSeats…` **assert as right** that nobody is replaced |
+| `Lookup.AFetchCanKeepGivingARevision…`, an expected failure, removed | Stricter for its story: `Unacknowledged.ARestartedHostPasses…` demands the acknowledged revision. **Looser** as a record: the [cases that are left](bugs/known-a34.md#fetches) had no expected failure or known issue. Both are now back |
 | `HttpEnding.AnAnsweredUploadHasNoTimeLimit…` | Its count of files was wrong, and [filled the client](bugs/unclosed-answers-fill-client.md). The rule is **looser,** by design: past 4,096 such uploads, a new test demands a reset within 70 s, though the sender has had its 202 |
 | `test_no_visit_fails_when_a_replacement_fails` | Same assertions, but **looser** in reach. It waits for a line in the log, and not for the replacement to join, since one whose backend is down no longer does. So it no longer kills one that has joined while a crowd visits |
 | `Exchange.APausedReaderMakesRoomWhenTheServerIsFull`, removed; `test_a_vote_that_could_not_be_written_back…` | The old tests were wrong: they demanded [the reset of a paused reader](bugs/full-share-cuts-paused-reader.md), and that a restart [casts the failed vote](bugs/failed-vote-in-force.md). Today's demand the opposite. The second no longer tries `--withdraw` |

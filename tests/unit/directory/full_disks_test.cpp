@@ -91,6 +91,13 @@ TEST_F(FullDisks, ThreeThatAreReadOnlyKeepTheirSeatsForFetches) {
   EXPECT_GT(fetched(), 0U);
 }
 
+// A known issue: the promise is expected to fail.
+TEST_F(FullDisks, ThreeThatAreReadOnlyCanStopAcknowledgements) {
+  for (const Node relay : {a, b, c}) disk(relay).read_only = true;
+  fill_for_good({a, b, c});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(publishes()), "publishes");
+}
+
 TEST_F(FullDisks, AnArcWhereMostAreFullIsLeftAlone) {
   fill_for_good({a, b, c, d, e});
   EXPECT_EQ(counts.replacements, 0U);

@@ -1,4 +1,6 @@
 // Revisions that a fetch has given, though they were never acknowledged.
+#include <gtest/gtest-spi.h>
+
 #include "story.h"
 #include "wire/codec.h"
 
@@ -47,6 +49,19 @@ class Unacknowledged : public testing::Test, public Story {
 TEST_F(Unacknowledged, ARestartedHostPassesWhatAFetchHasGiven) {
   die_after(8);
   expect_host_to_pass(fetch_and_lose());
+}
+
+// A known issue: the promise is expected to fail.
+TEST_F(Unacknowledged, AFetchCanGiveOneAboveWhatTheRestartedHostHadAcknowledged) {
+  die_after(8);
+  fill_others(false);
+  cut_off({a});
+  ASSERT_TRUE(publishes());
+  cut_off({f, g});
+  const Seen& seen = fetch();
+  ASSERT_EQ(outcome(seen), Outcome::kFound);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(seen.result->found.revision, acknowledged(period())),
+                          "acknowledged");
 }
 
 TEST_F(Unacknowledged, EvenIfEverySeatRestartsFirst) {
