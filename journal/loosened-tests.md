@@ -17,7 +17,8 @@ These are the verdicts of a model checker who wrote none of them. They come from
 | `Rules.ARingCanBeFoundedOnRelaysThatCrashed…`, now plain, with 45 relays for 24 | The old set-up was wrong: it left [one live directory](bugs/ring-of-the-dead.md), so no fix could pass. The assertion is stricter: no dead founder, where two on an arc were allowed |
 | The directory's check of schedules | Stricter. A visit is excused only if two false seats answered it. The floor on `owed_with_seats_dead` is 1/8 for 1/16, though the smallest runs grew from 30 schedules to 45 with it. They keep their old seeds |
 | Two tests of a relay's open files; `test_relays_that_were_off_for_long…`; `ResumeRush.*` | As strict. The first two assert where they used to skip. The third removes the file `move`, so that only the card can help. A rush now refuses at most 16 visitors for each session, and the thin host must still resume all 60 |
-| `ErrandsTest.ReservesAreSparedAfterALongReply`, judged only by its author | It failed once under load, since it demanded that both reserves are asked or neither. They now leave one by one, so it counts a request for each reply |
+| `ErrandsTest.ReservesAreSparedAfterALongReply` | It failed once under load, since it demanded that both reserves are asked or neither. They now leave one by one, so it counts a request for each reply |
+| `SlowGuard.AHostThatStaysWithItServesOrIsBusy` | **Looser:** it is [now an expected failure](bugs/flapping-slow-guard.md) |
 | Other expected failures that became plain tests; renamed and moved tests; all others | As strict, or stricter |
 
 ## Changed for 0.4.1, after 446d4d96

@@ -12,3 +12,6 @@ It is an old fault. At c082362 it also shows on one seed in 24, which is 22 ther
 **Tried.** A longer wait for a slow host, and a price at a guard that is itself full. Each changes which errors come, and no visit is served.
 
 **Still open.** `SlowGuard.VisitsCanTimeOutIfAGuardIsTooSlowToKeepItsLinks` tries that seed, then others at 20 kB/s, and is expected to fail.
+
+**The first seed.** In 0.4.1 it began to fail too, after changes to the directory. Of seeds 1 to 48, 12 fail in 0.4.0, with 195 errors other than `busy`. Now 7 do, with 32.
+So the fault is no commoner, but that test is now an expected failure, with the same seed and limits. No new cure was tried. A model checker rejected a test of the rate in its place, as looser.

@@ -11,7 +11,7 @@ foreach(name
     authority/recovery authority/rejoin authority/reports circuit/hop_handshake circuit/pins
     circuit/pins_file config/arguments config/config config/setting control/answer control/control
     directory/arc_record directory/catch_up directory/seat_reading
-    directory/descriptor directory/directory
+    directory/descriptor directory/directory directory/notices directory/seal_label
     directory/rings directory/seat directory/shelf directory/toll feed/enrolment http/html
     http/http_message names/name names/name_list proxy/address_book proxy/dialect proxy/error_page
     proxy/failure proxy/http_exchange proxy/http_proxy proxy/socks)
