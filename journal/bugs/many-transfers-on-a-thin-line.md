@@ -15,9 +15,11 @@
 | A quiet channel whose cells had waited kept its turn for 32 cells, so the last sessions heard nothing for over 45 s | A turn is a share of a bounded round. A channel that holds more than a burst is bulk after one |
 | A circuit that its session had given up still sent 64 cells, ahead of all others | It drops them, unless they are few or fresh |
 | Each session answered every few records with a whole cell. Those that had resumed filled the line, and a host starts no join while a crowd waits for it | While two circuits wait for the line, a transfer's acknowledgement waits for 24 records or 4 s. The far side can see that, so it begins with `fixes1` |
-| A circuit queued up to 256 acknowledgements, and a request waited behind them | None is added while a cell has waited there for 100 ms. That alone served none of the 16 |
+| A circuit queued up to 256 acknowledgements, and a request waited behind them | None follows another while a cell has waited there for 100 ms. That alone served none of the 16 |
 | Acknowledgements that wait only while the line is full keep it just full, and TCP the other way is then slow | For 20 s more they wait 300 ms. The 16 downloads rose from 2.4 to 5.7 Mbit/s |
 | Resumes waited in one list with sessions' lookups | They go first |
+
+**What failed.** At first none followed a record either, so a model tester's upload starved its session's download. Only that tester's script shows this.
 
 **Rejected.** To send all handshakes ahead of sessions would let a flood of joins stall open streams.
 

@@ -104,8 +104,7 @@ bool may_serve_anyone(std::uint8_t family, std::uint16_t port) {
       Answer one{};
       std::memcpy(&one, rest.data(), std::min(sizeof one, rest.size()));
       if (one.header.nlmsg_type != SOCK_DIAG_BY_FAMILY) return one.header.nlmsg_type != NLMSG_DONE;
-      const bool is_live = one.body.idiag_state != TCP_CLOSE_WAIT || one.body.idiag_wqueue > 0;
-      if (has_file(one.body) && is_live) return true;
+      if (has_file(one.body)) return true;
       rest = rest.subspan(std::min<std::size_t>(NLMSG_ALIGN(one.header.nlmsg_len), rest.size()));
     }
   }

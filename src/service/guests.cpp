@@ -94,10 +94,16 @@ std::optional<DhPublic> Guests::revoke(const std::string& client, const DiskDone
   if (!leaving_.contains(client)) return std::nullopt;
   save([=, this](const auto& failure) {
     if (failure) return done(fmt::format("revoked only in memory: {}; {}", *failure, kUnsaved));
-    if (settled()) leaving_.erase(client);
+    left_.push_back(client);
+    forget_those_who_left();
     done(std::nullopt);
   });
   return leaving_.at(client);
+}
+
+void Guests::forget_those_who_left() {
+  if (!settled()) return;
+  for (const std::string& client : std::exchange(left_, {})) leaving_.erase(client);
 }
 
 void Guests::save(const DiskDone& done) {
@@ -105,6 +111,7 @@ void Guests::save(const DiskDone& done) {
   look_for_edit(file_->path());
   const DiskDone saved = [this, done](const std::optional<std::string>& failure) {
     if (!failure) edit_.reset();
+    forget_those_who_left();
     done(failure);
   };
   file_->save(stored_form(wanted()), within(scheduler_, kLongestWrite, lifetime_.guard(saved)),

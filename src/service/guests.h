@@ -40,6 +40,7 @@ class Guests {
 
  private:
   void look_for_edit(const Path& file);
+  void forget_those_who_left();
   void save(const DiskDone& done);
   void give_up(const std::string& client, const std::string& why, const DiskDone& done);
 
@@ -49,6 +50,8 @@ class Guests {
   GuestList joining_;
   // Shut out, but nobody has yet been told that the file agrees.
   GuestList leaving_;
+  // Those of them that wait only for later writes to end.
+  std::vector<std::string> left_;
   // The last edit that was read, until a write has replaced it.
   std::optional<GuestList> edit_;
   std::optional<SavedFile> file_;

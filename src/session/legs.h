@@ -21,6 +21,8 @@ struct Leg {
   // When the first of those came, and when it last sent an acknowledgement by itself.
   Time unanswered_since;
   Time answered_at;
+  // No record has been sent since its last bare acknowledgement.
+  bool ends_in_ack = false;
   // This node's line has lately been full.
   Time sparing_until;
   // Both ways, since there have been two.

@@ -338,12 +338,13 @@ bool Line::send_ack(Leg& leg) {
   if (!leg.carrier->writable()) return false;
   const Time now = scheduler_.now();
   // Hundreds would pile up on a full line, ahead of the next request.
-  const bool behind = leg.carrier->queued_since() < now - kHeldAckPoll;
+  const bool behind = leg.ends_in_ack && leg.carrier->queued_since() < now - kHeldAckPoll;
   if (behind || ack_can_wait(leg, now)) {
     delay_.start(kHeldAckPoll, [this] { owner_.wake(); });
     return false;
   }
   leg.answered_at = now;
+  leg.ends_in_ack = true;
   Outbox::Record nothing;
   leg.was_paired ? emit(leg, Kind::kStripeAck, leg.received, nothing)
                  : emit(leg, Kind::kAck, 0, nothing);
@@ -354,6 +355,7 @@ bool Line::send_ack(Leg& leg) {
 void Line::send_record(Leg& leg, std::uint32_t number, Outbox::Record& record) {
   emit(leg, Kind::kRecord, number, record);
   ++leg.sent, ++leg.carried;
+  leg.ends_in_ack = false;
   if (Stripe* stripe = legs_.stripe_of(leg)) stripe->sent(number, scheduler_.now());
   // A record acknowledges what the session has received, but not what came by which circuit.
   if (!leg.was_paired) leg.unanswered = 0;

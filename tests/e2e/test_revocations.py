@@ -407,6 +407,19 @@ def test_a_command_counts_as_later_than_an_edit(lab, site, line, command, left):
     assert service_of(host)["clients"] == left
 
 
+def test_a_revocation_that_met_an_edit_leaves_its_name_free(lab, site):
+    host = site.start("a", "--private")
+    assert host.address
+    old, new, bob = (key_of(site, lab.folder("client")) for _ in range(3))
+    file = host.state / "keys/default.clients"
+    change(host, "allow", "alice", old)
+    file.write_text(f'alice = "{old}"\n')
+    change(host, "revoke", "alice")
+    file.write_text(f'alice = "{new}"\n')
+    change(host, "allow", "bob", bob)
+    assert service_of(host)["clients"] == ["alice", "bob"]
+
+
 def test_a_host_with_a_new_address_does_not_wait_for_itself(lab, network, site, client):
     host, other = site.start("a", "--private"), Replicas(lab, network)
     assert host.address
