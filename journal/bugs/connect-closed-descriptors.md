@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `test_delivery.py::test_connect_names_a_standard_stream_that_is_closed`.
+**Test.** `test_receipts.py::test_connect_names_a_standard_stream_that_is_closed`.

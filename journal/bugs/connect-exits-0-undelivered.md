@@ -21,6 +21,6 @@ then dies unread cannot be seen.
 **Cost.** A stream with a receipt ends one round trip to the backend later, and at least 1 ms. It holds its
 file until then.
 
-**Test.** `test_delivery.py::test_connect_waits_until_the_backend_has_its_input`,
+**Test.** `test_receipts.py::test_connect_waits_until_the_backend_has_its_input`,
 `test_connect_fails_if_a_local_backend_leaves_its_input_unread`, and
 `SocketPipe.BytesAreDeliveredOnlyWhenTheOtherSystemHasThem`.

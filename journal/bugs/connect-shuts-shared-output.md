@@ -12,4 +12,4 @@ the end on, and it also waits until that socket's peer has everything.
 
 **Cost.** A reader of such a socket sees the end when its last writer has closed, as with a pipe.
 
-**Test.** `test_delivery.py::test_connect_ends_a_socket_only_if_it_is_its_input_too`.
+**Test.** `test_receipts.py::test_connect_ends_a_socket_only_if_it_is_its_input_too`.

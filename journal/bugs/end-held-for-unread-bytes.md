@@ -16,4 +16,4 @@ accepts.
 
 **Cost.** Such a backend sees the end 2 s late. See also [receipt-after-late-half-close](receipt-after-late-half-close.md).
 
-**Test.** `test_delivery.py::test_a_backend_that_reads_only_after_the_end_is_given_it`.
+**Test.** `test_receipts.py::test_a_backend_that_reads_only_after_the_end_is_given_it`.

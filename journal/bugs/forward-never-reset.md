@@ -14,4 +14,4 @@ with TCP, that one finds the reset when it has read the rest.
 
 **Cost.** None.
 
-**Test.** `test_delivery.py::test_a_writer_that_is_blocked_on_a_forward_is_reset`.
+**Test.** `test_local_ports.py::test_a_writer_that_is_blocked_on_a_forward_is_reset`.

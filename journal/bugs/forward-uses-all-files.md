@@ -16,4 +16,4 @@ to answer.
 
 **Cost.** Near the limit, a burst is refused a little early.
 
-**Test.** `test_delivery.py::test_a_forward_leaves_files_for_the_rest_of_its_client`.
+**Test.** `test_local_ports.py::test_a_forward_leaves_files_for_the_rest_of_its_client`.

@@ -8,4 +8,4 @@
 
 **Fix.** It takes no answers, and `run` exits 1, as in 0.4.0. Staying for them would let a visitor who never reads keep it on the network.
 
-**Test.** `test_delivery.py::test_a_published_server_may_answer_and_end` with that flag failed without the fix.
+**Test.** `test_published_ports.py::test_a_published_server_may_answer_and_end` with that flag failed without the fix.

@@ -16,5 +16,5 @@ the client is idle by then and says nothing. The watchdog now counts only stream
 
 **Cost.** A paused reader holds one of the daemon's files for as long as it pauses.
 
-**Test.** `test_delivery.py::test_a_paused_reader_keeps_its_sender`. Waiting for the kernel takes minutes, so
+**Test.** `test_local_ports.py::test_a_paused_reader_keeps_its_sender`. Waiting for the kernel takes minutes, so
 it checks that a process still holds the other end. `Streams.ASlowBackendWithAStreamsLastBytesEndsNoSession`.

@@ -31,7 +31,7 @@ and with `TCP_NOTSENT_LOWAT` 4,096 as well, after 196 to 462 kB.
 | Leave a process behind to finish, and exit 121 | systemd ends it with the unit. Elsewhere one stalled visitor keeps a process for each restart |
 | Wait without limit | `Restart=` waits for `run` to exit, so any visitor could keep a server down |
 
-**Test.** `test_delivery.py::test_an_ended_published_servers_slow_reader_gets_all`.
+**Test.** `test_published_ports.py::test_an_ended_published_servers_slow_reader_gets_all`.
 Expected to fail: `test_a_slow_reader_gets_all_from_a_child_of_an_ended_published_server`.
 
 **Open,** with no test. A client with `--until-unused` takes the answer and then stops, so a model tester's visitor was reset, and `run` exited 121 where it should exit 1. Untried: such a client refuses the answer.

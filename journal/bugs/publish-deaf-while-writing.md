@@ -11,4 +11,4 @@ to 1 ms again, so it fired only after a pause that long.
 
 **Cost.** None.
 
-**Test.** `test_delivery.py::test_a_published_server_that_writes_steadily_hears_its_visitor`.
+**Test.** `test_published_ports.py::test_a_published_server_that_writes_steadily_hears_its_visitor`.

@@ -16,5 +16,5 @@ byte unread until its program has read everything.
 **Cost.** With a byte left the socket is always readable, so the port looks for more by a timer: after 1 ms, and every 250 ms at worst, while its
 program has not read what came before.
 
-**Test.** `test_delivery.py::test_a_receipt_waits_for_a_backend_that_has_been_given_the_end` and
+**Test.** `test_run_waiting.py::test_a_receipt_waits_for_a_backend_that_has_been_given_the_end` and
 `test_run_gets_no_receipt_until_a_published_server_has_read`.

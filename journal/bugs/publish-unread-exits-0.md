@@ -14,4 +14,4 @@ nothing is. As at a host, the visitor's end waits 2 s at most unless the program
 **Cost.** As in [end-held-for-unread-bytes](end-held-for-unread-bytes.md): a server that reads only after the end
 sees it 2 s later again, and one that ends its direction after that and drops its input is not noticed.
 
-**Test.** `test_delivery.py::test_connect_fails_if_a_published_server_leaves_its_input_unread`.
+**Test.** `test_published_ports.py::test_connect_fails_if_a_published_server_leaves_its_input_unread`.

@@ -12,4 +12,4 @@
 **Cost.** `run` lasts as long as its slowest visitor. One who takes nothing for 60 s is reset, and `run` says
 so. My first version had no such limit, so a visitor could have kept a crashed server from being restarted.
 
-**Test.** `test_delivery.py::test_a_published_server_may_answer_and_end`.
+**Test.** `test_published_ports.py::test_a_published_server_may_answer_and_end`.

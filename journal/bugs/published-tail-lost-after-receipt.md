@@ -18,5 +18,5 @@ host's end had come, the server gets that too.
 **Cost.** A server with more input unread than its socket holds learns of a reset only when that has found room, or it has written 256 KiB more.
 If it wrote just as the reset came, or the port is a Unix socket, it may get every byte and a reset in place of the end.
 
-**Test.** `test_delivery.py::test_a_published_server_gets_what_came_before_its_host_went`,
+**Test.** `test_published_ports.py::test_a_published_server_gets_what_came_before_its_host_went`,
 `test_a_published_server_that_does_not_read_hears_of_a_reset`.

@@ -17,4 +17,4 @@ while there is such a socket, since each close in the namespace then costs a mes
 **Cost.** If such a late backend ends its direction before it is seen to have read, the receipt waits for its close. If the kernel drops notices just then,
 the stream is reset though it may have been read.
 
-**Test.** `test_delivery.py::test_a_late_half_close_earns_a_receipt_only_after_reading`, `test_other_closes_do_not_cost_a_late_reader_its_receipt`.
+**Test.** `test_receipts.py::test_a_late_half_close_earns_a_receipt_only_after_reading`, `test_other_closes_do_not_cost_a_late_reader_its_receipt`.

@@ -13,4 +13,4 @@ It is new with [the fix to late half-closes](receipt-after-late-half-close.md), 
 
 **Cost.** A backend that closes later than that got 0 or 1, and now gets 3.
 
-**Test.** In `test_delivery.py`: `test_connect_ends_though_a_late_backend_keeps_its_socket` and `test_a_published_port_passes_a_doubt_on`.
+**Test.** `test_receipts.py::test_connect_ends_though_a_late_backend_keeps_its_socket` and `test_a_published_port_passes_a_doubt_on`.

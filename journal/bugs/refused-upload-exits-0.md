@@ -10,4 +10,4 @@
 
 **Cost.** The receipt for an upload's last bytes waits until the file is on the disk.
 
-**Test.** `test_delivery.py::test_an_upload_that_receive_refuses_is_lost_and_its_refusal_arrives`.
+**Test.** `test_receipts.py::test_an_upload_that_receive_refuses_is_lost_and_its_refusal_arrives`.

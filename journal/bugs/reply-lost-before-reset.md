@@ -11,4 +11,4 @@ and the reset came with the confirmation.
 
 **Cost.** None of its own.
 
-**Test.** `test_delivery.py::test_an_answer_that_a_reset_follows_is_delivered[http]`.
+**Test.** `test_local_ports.py::test_an_answer_that_a_reset_follows_is_delivered[http]`.

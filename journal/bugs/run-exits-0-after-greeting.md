@@ -47,7 +47,7 @@ now holds only once 1 MiB has been dropped. And a probe that connected and reset
 up to 30 s later after a download that was given up. A TLS 1.3 record of two bytes, or an alert with no close behind it, waits 200 ms and a round trip.
 `run` exits 1 if a service ignores a farewell in plain text, or in the first history above. See also [run-fails-after-retry](run-fails-after-retry.md).
 
-**Test.** In `test_delivery.py`, all from `test_run_fails_if_a_greeting_cuts_the_upload_of_a_program_that_has_ended` to
-`test_run_succeeds_if_its_program_has_read_a_short_answer`. The first history has [since become a doubt](../confirmed-offsets.md):
+**Test.** `test_run_losses.py::test_run_fails_if_a_greeting_cuts_the_upload_of_a_program_that_has_ended`, and most others there and in
+`test_run_alerts.py`. The first history has [since become a doubt](../confirmed-offsets.md):
 `test_run_is_in_doubt_if_a_service_reads_its_last_message_and_resets`. Three tests had asked for status 0 with a plain farewell unread. They now
 have an alert, or a service that reads, and `test_run_fails_if_a_service_leaves_its_last_message_unread` has their old case.

@@ -17,4 +17,4 @@ And a proxy in front of a backend counts as the reader, since no host can see be
 
 **Cost.** A program that notices a reset and tries again exits 121.
 
-**Test.** `test_delivery.py::test_a_loss_before_the_programs_end_is_never_a_success`.
+**Test.** `test_run_losses.py::test_a_loss_before_the_programs_end_is_never_a_success`.

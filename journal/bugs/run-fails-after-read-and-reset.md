@@ -28,4 +28,4 @@ From another machine, a close with bytes unread sends the same reset, so calling
 A capture on loopback, with 4 and with 20,000 bytes, shows the same flags, acknowledgement and window in every packet of both cases.
 Each is an expected failure: `test_a_read_and_a_reset_are_no_loss_on_another_machine` and `test_a_read_and_a_reset_are_no_loss_behind_a_published_unix_socket`.
 
-**Test.** `test_delivery.py::test_run_is_in_doubt_if_a_service_reads_its_last_message_and_resets`, `SocketPipe.ReadingIsClaimedOnlyWhereItWasSeen`.
+**Test.** `test_run_losses.py::test_run_is_in_doubt_if_a_service_reads_its_last_message_and_resets`, `SocketPipe.ReadingIsClaimedOnlyWhereItWasSeen`.

@@ -35,5 +35,5 @@ Under TLS, a retry on a connection that was already open still exited 1. There a
 **Left.** A retry of another size there, as HTTP/2's can be, exits 1. Its first try really was lost, and to count any record as a repeat would hide most losses.
 `test_a_shorter_tls_retry_on_an_open_connection_is_a_doubt` is expected to fail.
 
-**Test.** In `test_delivery.py`: `test_a_retry_is_known_by_its_bytes`, `test_run_is_in_doubt_if_its_program_repeats_a_request_that_met_a_close`, `test_a_later_request_does_not_make_up_for_lost_ones`
+**Test.** `test_run_retries.py::test_a_retry_is_known_by_its_bytes`, `test_run_is_in_doubt_if_its_program_repeats_a_request_that_met_a_close`, `test_a_later_request_does_not_make_up_for_lost_ones`
 and `test_a_services_end_does_not_tell_a_program_of_a_loss`.

@@ -15,4 +15,4 @@ would exit 0 when those are lost. False success is worse than false failure, so 
 
 **Fix.** Both histories are now [a doubt](../confirmed-offsets.md), and exit 121.
 
-**Test.** `test_delivery.py::test_run_is_in_doubt_if_its_program_gives_up_waiting_for_an_alert`.
+**Test.** `test_run_alerts.py::test_run_is_in_doubt_if_its_program_gives_up_waiting_for_an_alert`.

@@ -14,4 +14,4 @@ program's own socket, whose close dropped half of it. Both are worse than a fals
 
 **Fix.** A host sends [the offset that was read](../confirmed-offsets.md) ahead of its answer and its end, unasked.
 
-**Test.** In `test_delivery.py`: `test_run_succeeds_if_the_host_of_an_answered_and_closed_connection_goes` and `test_a_services_end_does_not_hold_up_an_upload`.
+**Test.** `test_run_losses.py::test_run_succeeds_if_the_host_of_an_answered_and_closed_connection_goes` and `test_a_services_end_does_not_hold_up_an_upload`.

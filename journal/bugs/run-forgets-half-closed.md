@@ -13,4 +13,4 @@ A program's close, that long after the service's end, never reached the backend.
 
 **Cost.** None.
 
-**Test.** `test_delivery.py::test_a_half_closed_connection_inside_run_outlasts_a_quiet_minute`.
+**Test.** `test_run_waiting.py::test_a_half_closed_connection_inside_run_outlasts_a_quiet_minute`.

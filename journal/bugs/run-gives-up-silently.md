@@ -19,5 +19,5 @@ only to a door that asks, since a 0.2.0 `run` outlives its client's upgrade and 
 
 **Cost.** `run` ends one round trip later, and waits for as long as a backend stalls.
 
-**Test.** `test_delivery.py::test_run_waits_for_a_slow_backend_and_tells_of_a_loss` and
+**Test.** `test_run_waiting.py::test_run_waits_for_a_slow_backend_and_tells_of_a_loss` and
 `test_a_published_server_may_answer_and_end`.

@@ -11,4 +11,4 @@ met the closed socket and reset the stream.
 
 **Cost.** The same.
 
-**Test.** `test_delivery.py::test_a_backend_that_half_closes_gets_all_that_run_sent`.
+**Test.** `test_run_waiting.py::test_a_backend_that_half_closes_gets_all_that_run_sent`.

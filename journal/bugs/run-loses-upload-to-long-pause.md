@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_delivery.py::test_an_upload_outlasts_a_pause_after_its_program_has_closed`.
+**Test.** `test_run_waiting.py::test_an_upload_outlasts_a_pause_after_its_program_has_closed`.

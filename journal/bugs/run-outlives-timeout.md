@@ -14,4 +14,4 @@ published port keep their own limit.
 **Cost.** What a failed program sent is cut off if a service takes over 60 s more to read it, even a steady one.
 After a program that succeeded, `run` still waits without a limit, since its status rests on the receipt.
 
-**Test.** `test_delivery.py::test_run_ends_if_its_program_fails_and_a_backend_never_reads`.
+**Test.** `test_run_waiting.py::test_run_ends_if_its_program_fails_and_a_backend_never_reads`.

@@ -12,4 +12,4 @@
 
 **What stays.** The service's answer to the hello must begin a write, which it does unless the program sends its hello ahead of a plain reply. Records are not followed, so ciphertext can end in that form by chance, about once in four billion connections.
 
-**Test.** `test_delivery.py::test_without_tls_no_last_bytes_pass_for_an_alert` and `test_tls_may_follow_plain_bytes_at_once`.
+**Test.** `test_run_alerts.py::test_without_tls_no_last_bytes_pass_for_an_alert` and `test_tls_may_follow_plain_bytes_at_once`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_delivery.py::test_a_hang_up_does_not_end_the_wait_of_run_under_nohup`.
+**Test.** `test_run_waiting.py::test_a_hang_up_does_not_end_the_wait_of_run_under_nohup`.

@@ -10,4 +10,4 @@
 
 **Cost.** A download that the program gives up is no longer logged either.
 
-**Test.** `test_delivery.py::test_run_logs_no_cut_when_only_an_alert_meets_a_close`.
+**Test.** `test_run_alerts.py::test_run_logs_no_cut_when_only_an_alert_meets_a_close`.

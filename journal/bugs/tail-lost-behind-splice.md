@@ -23,5 +23,5 @@ streams are cut, and 7 of 20 without the fix.
 **Cost.** After a published program has ended its own direction, an upload goes 64 KiB at a time. If it stalls
 with bytes owed, the visitor sees that end late.
 
-**Test.** `test_delivery.py::test_a_paused_reader_keeps_its_sender[forward]` and
+**Test.** `test_local_ports.py::test_a_paused_reader_keeps_its_sender[forward]` and
 `test_a_receipt_covers_the_program_behind_a_published_port`.

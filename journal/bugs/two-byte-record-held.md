@@ -14,4 +14,4 @@ receipt is queued behind the download, and `run` reads nothing more from the pro
 
 **Since.** With [confirmed offsets](../confirmed-offsets.md) nothing waits at the client. `run` holds the record again, only if what precedes it has no receipt yet, and for 2 s at most.
 
-**Test.** `test_delivery.py::test_a_tls_record_of_two_bytes_passes_a_paused_download`.
+**Test.** `test_run_alerts.py::test_a_tls_record_of_two_bytes_passes_a_paused_download`.

@@ -16,5 +16,5 @@ In the other cases the two records are alike in every byte that `run` can read, 
 
 **Cost.** `run -- psql` over TLS 1.3 exits 121, where it exited 0. So does any program whose alert meets a service that has already closed.
 
-**Test.** In `test_delivery.py`: `test_run_is_in_doubt_if_a_last_tls_record_of_two_bytes_is_left_unread`, `test_a_two_byte_record_that_is_not_read_is_in_doubt`
+**Test.** `test_run_alerts.py::test_run_is_in_doubt_if_a_last_tls_record_of_two_bytes_is_left_unread`, `test_a_two_byte_record_that_is_not_read_is_in_doubt`
 and `test_run_succeeds_if_a_service_reads_the_alert`.

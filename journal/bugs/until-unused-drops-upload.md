@@ -10,4 +10,4 @@
 
 **Cost.** The same.
 
-**Test.** `test_delivery.py::test_a_backend_that_half_closes_gets_all_that_run_sent`.
+**Test.** `test_run_waiting.py::test_a_backend_that_half_closes_gets_all_that_run_sent`.

@@ -10,4 +10,4 @@
 
 **Cost.** The mark is not carried, so a reader that expects the byte out of band finds it in line.
 
-**Test.** `test_delivery.py::test_an_urgent_byte_leaves_no_gap_either_way`.
+**Test.** `test_local_ports.py::test_an_urgent_byte_leaves_no_gap_either_way`.

@@ -9,10 +9,10 @@ from contextlib import suppress
 
 import pytest
 from harness import PATIENCE, eventually, read_all, read_exactly
+from harness.delivery import A_WHILE, ALERTS, HELLO, IN_DOUBT, SEND_AND_END
+from harness.delivery import before_setsockopt, command
 from harness.known import known_issue, promised
 from harness.machines import Internet
-from test_delivery import A_WHILE, ALERTS, HELLO, IN_DOUBT, SEND_AND_END
-from test_delivery import before_setsockopt, command
 
 
 @pytest.fixture

@@ -14,9 +14,9 @@ from contextlib import suppress
 import pytest
 from harness import BINARY, PATIENCE, SocksError, eventually, read_all, read_exactly
 from harness.apps import python_check
+from harness.delivery import forward
 from harness.drops import start
 from harness.machines import Internet
-from test_delivery import forward
 
 # The second is more than any socket or window on the way takes.
 SHORT, LONG = 1000, 20_000_000
