@@ -15,12 +15,15 @@ class Reader(asyncio.StreamReader):
 
     def set_exception(self, exc: Any) -> None:
         if self._eof and isinstance(exc, ResetError):
-            self._late_reset = exc
+            self.fail_drain(exc)
         else:
             super().set_exception(exc)
 
+    def fail_drain(self, error: ResetError) -> None:
+        self._late_reset = error
+
     def exception(self) -> Any:
-        return self._late_reset or super().exception()
+        return super().exception() or self._late_reset
 
 
 class ServiceReader(Reader):

@@ -8,6 +8,7 @@ from asyncio.protocols import _feed_data_to_buffered_proto  # type: ignore[attr-
 from asyncio.sslproto import SSLProtocol
 from asyncio.transports import _FlowControlMixin
 from collections import deque
+from collections.abc import Callable
 from contextlib import ExitStack, suppress
 
 from . import _tls
@@ -21,6 +22,8 @@ Streams = tuple[asyncio.StreamReader, asyncio.StreamWriter]
 _BLOCK = 256 << 10
 _HIGH_WATER = 64 << 10
 _EVERYTHING = (1 << 64) - 1
+# As long as `lh_close` waits for a peer that takes nothing.
+_LONGEST_LINGER = 600
 
 
 class Transport(_FlowControlMixin):
@@ -34,7 +37,7 @@ class Transport(_FlowControlMixin):
         self, events: Events, handle: int, protocol: asyncio.Protocol, of_service: bool
     ) -> None:
         super().__init__({"key": text_from(c.lh_stream_key, handle) or None}, events.loop)
-        self._events, self._handle, self._of_service = events, handle, of_service
+        self._events, self._handle = events, handle
         self._protocol: asyncio.Protocol | asyncio.BufferedProtocol = protocol
         self._marked = 0
         self._has_begun = False
@@ -42,6 +45,12 @@ class Transport(_FlowControlMixin):
         self._unsent_size = self._written = self._received = 0
         # What is unsent of TLS's closing alert, once there is one. It does not count as written.
         self._alert: bytes | None = None
+        # What TLS is to be told at the end, once it has left the rest to this transport.
+        self._has_tls_left = False
+        self._tls_error: Exception | None = None
+        # A host sees only whether all was read, so an unread alert would hide the rest's fate.
+        self._holds_alert = not of_service
+        self.on_dropped_write: Callable[[ResetError], None] = lambda _: None
         self._linger: asyncio.TimerHandle | None = None
         self._error: Exception | None = None
         self._limits = (_HIGH_WATER // 4, _HIGH_WATER)
@@ -70,6 +79,7 @@ class Transport(_FlowControlMixin):
         if protocol is former or isinstance(protocol, _SendfileFallbackProtocol):
             return
         self._protocol_paused = False
+        _tls.watch_dropped_writes(protocol, self._count_dropped_write)
         if not isinstance(former, _SendfileFallbackProtocol):
             self._mark(_EVERYTHING)
 
@@ -139,8 +149,7 @@ class Transport(_FlowControlMixin):
         return self._closing
 
     def close(self) -> None:
-        if self._alert is not None and not self._closing:
-            self._linger = self._events.loop.call_later(LONGEST_ENDING, self._leave_alert)
+        self._has_tls_left |= self._alert is not None and not self._closing
         self._closing = True
         self._follow(receive=False)
         self._count_loss()
@@ -149,6 +158,12 @@ class Transport(_FlowControlMixin):
         self._lose(None)
 
     def _force_close(self, error: Exception | None) -> None:
+        # TLS gives up on a peer that is slow to answer its alert, or that sends data first. What
+        # the program wrote and closed is still owed, with its end.
+        can_end = isinstance(error, TimeoutError) or self._alert is not None and not self._unsent
+        if error and can_end and _tls.has_closed(self._protocol) and not self._lost:
+            self._has_tls_left, self._tls_error = True, error
+            return self.close()
         self._lose(error)
         # TLS may find a fault in the bytes that it was handed after a reset.
         self._error = error or self._error
@@ -181,12 +196,12 @@ class Transport(_FlowControlMixin):
 
     def _follow(self, receive: bool = True) -> None:
         try:
+            if self._events.is_overdue:
+                self._stop_holding_alert()
             if not self._lost:
                 self._send()
             if receive and self._has_begun and self.is_reading():
                 self._receive()
-            if self._events.is_overdue:
-                self._excuse_alert()
             if self._events.is_closed:
                 # An error would hide what the reader holds of a whole message.
                 self._lose(None if self._read_end else ClosedError("the node has been closed"))
@@ -208,20 +223,26 @@ class Transport(_FlowControlMixin):
         else:
             has_end = self._closing or self._wrote_end
             is_ending = _tls.is_closing(self._protocol) or bool(self._unsent) and has_end
-        (self._events.ending.add if is_ending else self._events.ending.discard)(self._handle)
+        # Once it has the end, the library gives a closing node's stream time of its own.
+        is_ours = is_ending and not (self._events.is_overdue and self._alert == b"")
+        (self._events.ending.add if is_ours else self._events.ending.discard)(self._handle)
         low, high = self._limits
         if self._protocol_paused != (self._unsent_size > (low if self._protocol_paused else high)):
             self._protocol_paused = paused = not self._protocol_paused
             self._protocol.pause_writing() if paused else self._protocol.resume_writing()
-        awaits_alert = is_ending and self._alert is not None
-        if self._closing and not (self._unsent or awaits_alert or self._lost):
+        if not self._closing or self._unsent or self._lost:
+            return
+        if self._alert is None or not is_ending:
             c.lh_close(self._handle)
             self._lose(None)
+        elif not self._linger:
+            # The peer's own alert would reset a closed stream, perhaps ahead of its receipt.
+            self._linger = self._events.loop.call_later(LONGEST_ENDING, self._linger_on)
+            self._tell_lost()
 
     def _deliver_alert(self) -> bool:
         if self._alert:
-            # A host sees only whether all was read, so an unread alert would hide the rest's fate.
-            if not self._of_service and self._awaits_receipt():
+            if self._holds_alert and self._awaits_receipt():
                 return False
             size = c.lh_write(self._handle, self._alert, len(self._alert), 0)
             if size != AGAIN:
@@ -236,18 +257,20 @@ class Transport(_FlowControlMixin):
             return bool(c.lh_flush(self._handle, 0) == AGAIN)
         return False
 
-    def _excuse_alert(self) -> None:
-        """The library would count an unread alert as a loss, unless we reset the stream."""
-        if self._alert is not None and count_from(c.lh_delivered, self._handle) >= self._written:
+    def _stop_holding_alert(self) -> None:
+        self._holds_alert = False
+        # The library would count an unread alert as a loss, unless we reset the stream.
+        if self._alert == b"" and count_from(c.lh_delivered, self._handle) >= self._written:
             self.abort()
 
-    def _leave_alert(self) -> None:
+    def _linger_on(self) -> None:
+        self._linger = self._events.loop.call_later(_LONGEST_LINGER, self._end_linger)
         with suppress(ClosedError):
-            self._excuse_alert()
-        alert, self._alert = self._alert, None
-        if alert and not self._lost:
-            self._unsent.append(alert)
-            self._unsent_size += len(alert)
+            self._stop_holding_alert()
+        self._follow()
+
+    def _end_linger(self) -> None:
+        self._alert = None
         self._follow()
 
     def _end(self) -> int:
@@ -308,12 +331,19 @@ class Transport(_FlowControlMixin):
             c.lh_reset(self._handle)
         if has_ended:
             self._count_loss()
-        self._events.loop.call_soon(self._tell_lost, self._protocol)
+        if not self._linger:
+            self._tell_lost()
         self._events.tell(self._handle)
 
-    def _tell_lost(self, protocol: asyncio.BaseProtocol) -> None:
-        # It lingers only once TLS has closed in good order.
-        protocol.connection_lost(None if self._linger else self._error)
+    def _tell_lost(self) -> None:
+        def tell(protocol: asyncio.BaseProtocol) -> None:
+            protocol.connection_lost(self._tls_error if self._has_tls_left else self._error)
+
+        self._events.loop.call_soon(tell, self._protocol)
+
+    def _count_dropped_write(self) -> None:
+        self._events.lost.add(self._handle)
+        self.on_dropped_write(ResetError("TLS has closed, so nothing more can be written"))
 
     def _count_loss(self) -> None:
         # The library itself judges the streams of a node that closes.
@@ -334,6 +364,7 @@ def streams_of(events: Events, handle: int, of_service: bool = False) -> Streams
     reader = ServiceReader() if of_service else Reader()
     protocol = asyncio.StreamReaderProtocol(reader)
     transport = Transport(events, handle, protocol, of_service)
+    transport.on_dropped_write = reader.fail_drain
     if isinstance(reader, ServiceReader):
         reader.on_caught_up = transport.mark_read
         transport.mark_read()

@@ -2,11 +2,16 @@
 
 import os
 import re
+import socket
+import ssl
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 
 import pytest
-from harness import BINARY
+from harness import BINARY, PATIENCE, eventually, read_all
 from harness.apps import LIBRARY, is_sanitized, python_check, run_app
+from harness.delivery import narrow_listener
 from harness.program import ROOT
 from test_anonymity import address_forms, files_holding
 
@@ -41,6 +46,40 @@ def test_a_closing_python_node_tells_whether_all_was_read(lab, network, check):
 @pytest.mark.parametrize("unread", [0, 2])
 def test_a_closing_python_node_excuses_only_an_unread_tls_alert(lab, network, unread):
     python_check(lab.folder("app"), network.file, "unread_alert", unread)
+
+
+@pytest.mark.parametrize("impatient", ["node", "timeout", "greeting"])
+def test_a_slow_backend_gets_the_end_of_a_python_tls_upload(lab, network, impatient):
+    """It reads once the node has closed, or TLS has given up: for time, or at its greeting."""
+    folder, size = lab.folder("app"), 60_000
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls.options &= ~ssl.OP_IGNORE_UNEXPECTED_EOF
+    tls.set_ciphers("AECDH+AES:@SECLEVEL=0")
+    listener, target = narrow_listener(lab)
+    words = ["upload_under_tls", lab.host(network, {7: target}).address, size, impatient]
+    with ThreadPoolExecutor() as pool, ExitStack() as stack:
+        program = pool.submit(python_check, folder, network.file, *words)
+        stack.callback((folder / "done").touch)
+        stream = tls.wrap_socket(listener.accept()[0], True, suppress_ragged_eofs=False)
+        stack.enter_context(stream).settimeout(PATIENCE)
+        eventually((folder / "closed").exists)
+        if impatient == "greeting":
+            stream.sendall(b"220 hello\n")
+        eventually((folder / "read").exists)
+        assert len(read_all(stream)) == size
+        # The end beneath TLS.
+        assert socket.socket.recv(stream, 1) == b""
+        if impatient != "node":
+            stream.unwrap()
+    program.result()
+
+
+def test_a_python_tls_services_answer_outlasts_a_pause(lab, network):
+    python_check(lab.folder("app"), network.file, "paused_tls_visitor", 20_000_000)
+
+
+def test_a_python_write_after_tls_has_closed_is_told(lab, network):
+    python_check(lab.folder("app"), network.file, "write_after_tls")
 
 
 @pytest.mark.parametrize("size, end", [(1000, "whole"), (300_000, "whole"), (300_000, "cut")])

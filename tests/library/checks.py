@@ -172,6 +172,68 @@ async def unread_alert(unread):
         assert await visitor.close() == (unread == "0")
 
 
+async def upload_under_tls(address, size, impatient):
+    """The backend reads once there is a file `read`, and leaves a file `done`."""
+    if impatient == "timeout":
+        asyncio.constants.SSL_SHUTDOWN_TIMEOUT = 1
+    async with Node("b", "network.toml") as visitor:
+        _, writer = await dial(visitor, address)
+        await writer.start_tls(tls_contexts()[1])
+        for _ in range(10):
+            writer.write(bytes(int(size) // 10))
+        writer.close()
+        Path("closed").touch()
+        if impatient == "node":
+            assert not await visitor.close()
+        else:
+            with pytest.raises(TimeoutError if impatient == "timeout" else ssl.SSLError):
+                await writer.wait_closed()
+        Path("read").touch()
+        while not Path("done").exists():
+            await asyncio.sleep(0.05)
+        assert await visitor.close() == (impatient != "node")
+
+
+async def tls_pair(host, visitor):
+    listener = await listen(host)
+    reader, writer = await dial(visitor, listener.address)
+    _, far_writer = await listener.accept()
+    near = writer.transport
+    server, client = tls_contexts()
+    await asyncio.gather(far_writer.start_tls(server), writer.start_tls(client))
+    return reader, writer, near, far_writer
+
+
+async def paused_tls_visitor(size):
+    asyncio.constants.SSL_SHUTDOWN_TIMEOUT = 1
+    async with Node("a", "network.toml") as host, Node("b", "network.toml") as visitor:
+        reader, writer, near, far_writer = await tls_pair(host, visitor)
+        near.pause_reading()
+        for _ in range(10):
+            far_writer.write(bytes(int(size) // 10))
+        far_writer.close()
+        await asyncio.sleep(2)
+        near.resume_reading()
+        assert len(await reader.read()) == int(size)
+        with pytest.raises(TimeoutError):
+            await far_writer.wait_closed()
+        assert await host.close()
+
+
+async def write_after_tls():
+    async with Node("a", "network.toml") as host, Node("b", "network.toml") as visitor:
+        reader, writer, _, far_writer = await tls_pair(host, visitor)
+        far_writer.write(b"answer")
+        far_writer.close()
+        while not writer.is_closing():
+            await asyncio.sleep(0)
+        writer.write(b"order")
+        with pytest.raises(lanternhouse.ResetError):
+            await writer.drain()
+        assert await reader.read() == b"answer"
+        assert not await visitor.close()
+
+
 async def late_write(size, end):
     """The service has left, and its visitor writes before it reads."""
     answer = os.urandom(int(size))

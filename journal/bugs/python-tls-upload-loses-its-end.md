@@ -1,0 +1,20 @@
+# A slow backend got a reset in place of the end of a Python upload under TLS
+
+**Found by** a model tester. [Excusing TLS's closing alert](python-close-misjudges.md#the-closing-alert) brought it, so no release has it.
+
+**How it showed.** A program uploaded and closed. A backend that read late got every byte and then a reset, with no alert, and `Node.close` gave False.
+A service's large answer was cut likewise if its visitor paused for 30 s.
+
+**Cause.** A visitor held the alert and the stream's end until the rest had its receipt. Three things gave up first, and each reset the stream:
+the closing node after 5 s, asyncio's TLS after 30 s, and that TLS at once if the peer sent any data after the close.
+
+**Fix.** A closing node sends the alert and the end when its own wait is over, and the library then treats the stream like any that has ended.
+When TLS gives up, the stream is closed and not reset. Its program is told once the library has all its bytes, as without TLS, and the alert is held for 5 s more at most.
+The handle stays open until the receipt, for up to ten minutes, since the peer's own alert would reset a closed one.
+
+**Cost.** `Node.close` can take 10 s under TLS. TLS's timeout no longer frees the buffer of a stream whose peer reads nothing: as without TLS, that takes `abort`.
+
+**Left.** `wait_closed` raises asyncio's `TimeoutError` or `SSLError`, as over TCP. Data that meets a close while bytes still wait in Python cuts the stream, with that `SSLError`.
+An alert that was sent ahead of the receipt, and is never read, gives False.
+
+**Tests.** In `test_library.py`, `test_a_slow_backend_gets_the_end_of_a_python_tls_upload` and `test_a_python_tls_services_answer_outlasts_a_pause`. Each case failed without the fix.
