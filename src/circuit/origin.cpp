@@ -2,25 +2,19 @@
 
 #include <fmt/core.h>
 
-#include <nlohmann/json.hpp>
-
 #include "base/error.h"
 #include "base/log.h"
 #include "circuit/path.h"
 #include "circuit/pins_file.h"
-#include "circuit/reach.h"
 #include "circuit/stem_courier.h"
 #include "crypto/address.h"
 #include "roster/classes.h"
-#include "roster/format1.h"
-#include "roster/rulings.h"
 #include "wire/codec.h"
 #include "wire/stored.h"
 
 namespace lh {
 namespace {
 
-constexpr std::array kColours{Colour::kAmber, Colour::kBlue};
 // A host must notice a silent guard by itself, since its visitors cannot tell it. Its vanguards'
 // pulse shows that in 3 s. Pings are quicker, but at a lower rate of visits, in stems a second,
 // they would cost more than the visits do.
@@ -233,134 +227,6 @@ Stem Origin::build(Colour colour) {
   return stem;
 }
 
-bool Origin::are_pins_sound(Colour colour, const std::vector<NodeId>& path) const {
-  const RelayInfo* vanguard = roster_->find(path[1]);
-  return guards_.is_in_use(colour, path[0]) && pins_.vanguards.contains(path[1]) &&
-         vanguard != nullptr && usable(*vanguard, Purpose::kGuard) &&
-         !of_colour(vanguards_, colour).is_avoided({path[0], path[1]});
-}
-
-bool Origin::is_sound(Colour colour, const Circuit& circuit) const {
-  const auto& path = circuit.path();
-  const RelayInfo* end = settled().find(path.back());
-  return are_pins_sound(colour, path) && settled().up(path[2]) && end != nullptr &&
-         usable(*end, Purpose::kMiddle);
-}
-
-Pins::Needs Origin::needs() const {
-  const Reach reach(loop_, roster_.current(), options_.route, options_.source);
-  return {options_.pin_third_hop,
-          reach.may_dial,
-          reach.can_dial,
-          {seclusions_.front().over(), seclusions_.back().over()},
-          options_.capacity > kLeastGuardWeight};
-}
-
-void Origin::review() {
-  revise();
-  // So that no visit has to wait for a guard's next trunk.
-  for (const Colour colour : kColours) {
-    const RelayInfo* guard = guards_.current(colour);
-    if (guard != nullptr && ready_stems(colour) > 0) of_colour(trunks_, colour).through({guard});
-  }
-}
-
-void Origin::revise() {
-  record_unfit_pins();
-  settle();
-  update_pins();
-  feeds_.review();
-  for (VanguardWatch& watch : vanguards_) watch.review();
-  for (StemPool& pool : stems_) pool.review();
-  for (const CircuitContext& context : contexts_) {
-    for (Circuit* circuit : context.followers) {
-      if (guards_.stood_in_for(circuit->path()[0])) circuit->abandon();
-    }
-  }
-  leave_banned_relays();
-  check_ready();
-}
-
-void Origin::record_unfit_pins() {
-  if (!unfit_) return;
-  if (unfit_->note(*roster_.current(), pins_)) roster_.store_soon();
-  const std::vector<NodeId> shunned = unfit_->newer_than(*roster_.current(), pins_);
-  if (std::exchange(pins_.shunned, shunned) != shunned) on_pins_changed();
-}
-
-// Sessions too, which resume on another path. A relay that is only marked down keeps what it
-// carries, since the mark may be wrong.
-void Origin::leave_banned_relays() {
-  decltype(banned_) banned{banned_relays(*roster_.current()), banned_relays(settled())};
-  if (std::exchange(banned_, banned) == banned) return;
-  // Or a crash would lift the ban until the next answer.
-  roster_.store_soon();
-  for (const CircuitContext& context : contexts_) {
-    for (const auto* list : {&context.followers, &context.carriers}) {
-      for (Circuit* circuit : *list) {
-        const std::vector<NodeId>& path = circuit->path();
-        for (std::size_t hop = 0; hop < path.size(); ++hop) {
-          if (std::ranges::binary_search(banned.at(hop < 2 ? 0 : 1), path[hop])) circuit->abandon();
-        }
-      }
-    }
-  }
-}
-
-void Origin::settle() {
-  settled_->follow(roster_.chain(), roster_.now());
-  if (const auto next = settled_->next_change()) {
-    const Duration wait = *next - roster_.now();
-    if (is_idle() && !uses_changed_relay()) {
-      settle_.start_deferrable(wait, [this] { settle(); });
-    } else {
-      settle_.start(wait, [this] { revise(); });
-    }
-  }
-  if (std::exchange(told_, settled_->current()).lock() != settled_->current()) on_settled_changed();
-}
-
-// Whether a change that has yet to settle could end one of its circuits.
-bool Origin::uses_changed_relay() const {
-  const auto has_changed = [this](const NodeId& id) {
-    const RelayInfo* before = settled().find(id);
-    const RelayInfo* now = roster_->find(id);
-    return before != nullptr && (now == nullptr || wire::encode(*before) != wire::encode(*now) ||
-                                 is_banned(*roster_.current(), id));
-  };
-  const auto crosses = [&](const Circuit* circuit) {
-    return std::ranges::any_of(circuit->path(), has_changed);
-  };
-  return std::ranges::any_of(kColours, [&](Colour colour) {
-    return std::ranges::any_of(of_colour(contexts_, colour).followers, crosses) ||
-           of_colour(stems_, colour).any_ready(crosses);
-  });
-}
-
-// A guard that was used but not stored would be drawn afresh at the next start. So new pins wait
-// for the disk, and meanwhile the old ones serve. A review follows any change.
-void Origin::update_pins() {
-  if (options_.pins || saving_pins_ || roster_.periods().empty()) return;
-  // Classes worked out from a roster of release 0.1.0 hold only if it is the last that was signed.
-  if (has_pins_ && roster_.chain().signed_head().header.version == format1::kVersion) return;
-  Pins next = pins_;
-  if (!next.update(*roster_.current(), random_, needs())) return;
-  saving_pins_ = true;
-  const auto adopt = [this, next](const std::optional<std::string>& failure) {
-    saving_pins_ = false;
-    if (!failure) set_pins(next);
-  };
-  if (pins_file_) return pins_file_->save(wire::stored_form(next), adopt);
-  loop_.defer(lifetime_.guard([adopt] { adopt(std::nullopt); }));
-}
-
-void Origin::set_pins(const Pins& pins) {
-  pins_ = pins;
-  has_pins_ = true;
-  on_pins_changed();
-  review();
-}
-
 void Origin::tick() {
   const Time now = loop_.now();
   const bool slept = now > last_tick_ + kSleep + (is_idle() ? Loop::kLongestDeferral : 0s);
@@ -466,63 +332,6 @@ void Origin::check_ready() {
 }
 
 bool Origin::is_asleep() const { return options_.route != nullptr && !options_.route->is_on(); }
-
-std::optional<std::string> Origin::trouble() const {
-  if (is_asleep()) return "it is asleep";
-  const auto amber = trouble(Colour::kAmber);
-  return amber ? amber : trouble(Colour::kBlue);
-}
-
-std::optional<std::string> Origin::too_old() const {
-  if (auto why = roster_.too_old()) return why;
-  // Nobody signs a link's versions, so they count only while no guard can be used anyway.
-  const auto none_answers = [this](Colour colour) { return guards_.none_answers(colour); };
-  if (links_.outdated() && (!feeds_.has_heard() || std::ranges::all_of(kColours, none_answers))) {
-    return links_.version_trouble();
-  }
-  return std::nullopt;
-}
-
-std::optional<std::string> Origin::trouble(Colour colour) const {
-  if (!feeds_.has_heard()) return with_advice(feeds_.trouble().value_or("no guard has answered"));
-  if (roster_.periods().empty()) {
-    return feeds_.trouble().value_or("the network has too few relays to have begun");
-  }
-  // Guards that could not be stored are not used.
-  const bool lacks_guards = !has_pins_ || guards_.none_answers(colour);
-  if (lacks_guards && pins_file_ && pins_file_->failure()) return pins_file_->failure();
-  if (!has_pins_ && saving_pins_) return "it is storing its first guards";
-  if (guards_.none_answers(colour)) {
-    if (links_.outdated()) return links_.version_trouble();
-    const auto wait = guards_.none_answers(other(colour)) ? feeds_.trouble() : std::nullopt;
-    return with_advice(fmt::format("no {} guard answers; check this machine's connection{}",
-                                   name_of(colour), wait ? " (" + *wait + ")" : ""));
-  }
-  if (!of_colour(stems_, colour).works() && !defers_stems(colour))
-    return "no circuit could be built yet";
-  return std::nullopt;
-}
-
-std::string Origin::with_advice(const std::string& trouble) const {
-  if (options_.route == nullptr || links_.version_trouble()) return trouble;
-  return trouble + "; " + options_.route->advice();
-}
-
-Json Origin::status() const {
-  const auto& [amber, blue] = contexts_;
-  Json status{{"roster_height", roster_->height()},
-              {"relays", roster_->count(Purpose::kAny)},
-              {"link_round_trip_s", in_seconds(amber.pace.usual(4) + blue.pace.usual(4)) / 8},
-              {"circuits", links_.channel_count()},
-              {"stems", {{"started", stems_started_}}},
-              {"hedges", amber.hedges.spent() + blue.hedges.spent()}};
-  if (const auto notice = roster_.upgrade_notice()) status["upgrade"] = *notice;
-  for (const Colour colour : kColours) {
-    status["ready_stems"][std::string(name_of(colour))] = ready_stems(colour);
-  }
-  if (const auto complaint = roster_.clock_complaint()) status["clock"] = *complaint;
-  return status;
-}
 
 Stem Origin::stem(Colour colour, const NodeId& unwanted_end, const NodeId& unwanted_vanguard) {
   last_stem_ = loop_.now();

@@ -170,6 +170,8 @@ class Origin {
   std::size_t ready_stems(Colour colour) const { return of_colour(stems_, colour).ready(); }
 
  private:
+  static constexpr std::array kColours{Colour::kAmber, Colour::kBlue};
+
   template <class Pair>
   static auto of_colour(Pair& pair, Colour colour) -> decltype(pair.front()) {
     return colour == Colour::kAmber ? pair.front() : pair.back();

@@ -4,10 +4,8 @@
 
 #include "roster/digests.h"
 #include "roster/edit.h"
-#include "roster/format1.h"
-#include "roster/format2.h"
-#include "roster/format3.h"
 #include "roster/short_changes.h"
+#include "roster/snapshot.h"
 #include "wire/codec.h"
 
 namespace lh {
@@ -29,43 +27,6 @@ std::size_t weight_of(const wire::Entry& entry) { return sizeof(entry) + entry.c
 // and none is applied until all are known to be signed.
 Digest digest_of_changes(const Digest& parents, WallTime time, ByteSpan changes) {
   return hash("roster changes", {parents.bytes, wire::encode(time), changes});
-}
-
-Bytes signed_part(const Digest& network, const wire::Ballot& ballot) {
-  Bytes bytes = copy_of(network.bytes);
-  append(bytes, wire::encode(ballot));
-  return bytes;
-}
-
-bool certified(const std::vector<AuthorityCard>& authorities, const Digest& network,
-               const wire::Header& header, const wire::Certificate& certificate) {
-  const wire::Ballot ballot{header.height, certificate.round, wire::Phase::kPrecommit,
-                            digest_of(header)};
-  return header.version >= format1::kVersion &&
-         verify_votes(authorities, network, ballot, certificate.votes);
-}
-
-std::optional<wire::Snapshot> decode_snapshot(const wire::Header& head, ByteSpan bytes) {
-  if (head.version == format1::kVersion) return format1::open_snapshot(bytes, head.result);
-  if (head.version == format2::kVersion) return format2::open_snapshot(bytes, head.result);
-  if (head.version == format3::kVersion) return format3::open_snapshot(bytes, head.result);
-  return checked_snapshot<wire::Snapshot>(bytes, head.result);
-}
-
-RosterPtr open_snapshot(const wire::Header& head, ByteSpan bytes) {
-  auto snapshot = decode_snapshot(head, bytes);
-  if (!snapshot) return nullptr;
-  std::vector<RingPtr> rings;
-  for (RingRecord& record : snapshot->rings) {
-    rings.push_back(std::make_shared<Ring>(std::move(record)));
-  }
-  return std::make_shared<Roster>(std::move(snapshot->state), std::move(rings));
-}
-
-Bytes snapshot_of(const RosterState& state, const std::vector<RingPtr>& rings) {
-  wire::Snapshot snapshot{state};
-  for (const RingPtr& ring : rings) snapshot.rings.push_back(ring->record());
-  return wire::encode(snapshot);
 }
 
 wire::Header header_of(const RosterEdit& edit, const Digest& parent, const Digest& changes) {
@@ -149,31 +110,6 @@ bool diverges(const wire::Fork& fork) {
 }
 
 }  // namespace
-
-Digest digest_of(const wire::Header& header) {
-  return hash("roster header", {wire::encode(header)});
-}
-
-Signature sign_ballot(const NodeKey& key, const Digest& network, const wire::Ballot& ballot) {
-  return key.sign("roster ballot", signed_part(network, ballot));
-}
-
-bool verify_ballot(const NodeId& id, const Digest& network, const wire::Ballot& ballot,
-                   const Signature& signature) {
-  return verify(id, "roster ballot", signed_part(network, ballot), signature);
-}
-
-bool verify_votes(const std::vector<AuthorityCard>& authorities, const Digest& network,
-                  const wire::Ballot& ballot, const std::vector<wire::Endorsement>& votes) {
-  if (votes.size() != quorum_of(authorities.size())) return false;
-  std::size_t least = 0;
-  for (const auto& [authority, signature] : votes) {
-    if (authority < least || authority >= authorities.size()) return false;
-    if (!verify_ballot(authorities[authority].id, network, ballot, signature)) return false;
-    least = authority + 1U;
-  }
-  return true;
-}
 
 Chain::Chain(const NetworkFile& network)
     : file_(network),

@@ -2,20 +2,12 @@
 
 #include <deque>
 
+#include "roster/ballots.h"
 #include "roster/network_file.h"
 #include "roster/roster.h"
 #include "wire/chain.h"
 
 namespace lh {
-
-Digest digest_of(const wire::Header& header);
-Signature sign_ballot(const NodeKey& key, const Digest& network, const wire::Ballot& ballot);
-[[nodiscard]] bool verify_ballot(const NodeId& id, const Digest& network,
-                                 const wire::Ballot& ballot, const Signature& signature);
-// Whether a quorum of `authorities` signed `ballot`.
-[[nodiscard]] bool verify_votes(const std::vector<AuthorityCard>& authorities,
-                                const Digest& network, const wire::Ballot& ballot,
-                                const std::vector<wire::Endorsement>& votes);
 
 // kTooNew: the authorities have signed a head that this release cannot read.
 enum class Adoption { kAdopted, kNothingNew, kForked, kTooNew, kInvalid };

@@ -11,12 +11,18 @@ from test_council import card_of, height, home_for
 from test_recovery import recovery, seen_by, vote
 
 
-def test_a_lone_authority_moves_only_to_where_it_answers(lab):
+def about_to_move(lab):
+    """A network whose lone authority is stopped, and has a card for a new address."""
     network = lab.network(relays=12, authorities=1)
     (authority,) = network.authorities()
     card, address = lab.folder("move") / "card", f"127.0.0.1:{lab.port()}"
     network.stop(authority)
     card.write_text(card_of(authority.state, address))
+    return network, authority, card, address
+
+
+def test_a_lone_authority_moves_only_to_where_it_answers(lab):
+    network, authority, card, address = about_to_move(lab)
     network.start(authority)
     vote([authority], "add", card)
     assert "nothing answers" in seen_by(authority)["held"][0]["why"]
@@ -38,11 +44,7 @@ def test_a_lone_authority_moves_only_to_where_it_answers(lab):
 
 
 def test_relays_hear_that_a_lone_authority_has_left_its_address(lab):
-    network = lab.network(relays=12, authorities=1)
-    (authority,) = network.authorities()
-    card, address = lab.folder("move") / "card", f"127.0.0.1:{lab.port()}"
-    network.stop(authority)
-    card.write_text(card_of(authority.state, address))
+    network, authority, card, address = about_to_move(lab)
     home = home_for(lab, authority)
     moved = lab.daemon("authority", "--network", network.file, "--listen", address, folder=home)
     eventually(lambda: moved.status().get("voting"), "it to start")
@@ -70,11 +72,7 @@ def test_a_lone_authority_dials_no_relay_until_its_move_has_carried(lab):
 
 def moved_unheard(lab):
     """A network whose lone authority carried its move, and stopped before it told any relay."""
-    network = lab.network(relays=12, authorities=1)
-    (authority,) = network.authorities()
-    card, address = lab.folder("move") / "card", f"127.0.0.1:{lab.port()}"
-    network.stop(authority)
-    card.write_text(card_of(authority.state, address))
+    network, authority, card, address = about_to_move(lab)
     words = ["authority", "--network", network.file, "--listen"]
     for relay in network.relays():
         os.kill(relay.pid, signal.SIGSTOP)
