@@ -7,6 +7,7 @@ All figures are simulated.
 In `hot-guard-line` every relay has 100 Mbit/s. On seed 1 the p99 was 2.3 s at 600 visits a second and 14.6 s at 900. With `--capacity 250Mbit/s` the host uses its three stored guards, and it is 1.05 s at both.
 
 The number of guards could follow load, the guards' present weights, or their weights when first used. The first lets a visitor bring in a guard, and the second lets whoever can lower a measurement. We took the third.
+So a host that has stated no `--capacity` stays within one guard's line: only a visitor's load could tell it to use more, and using all three always would show every host to three times the guards.
 
 New pins first came from the relays that hold the faster half of the weight, however few. With 12 fast relays among 100, a visitor who watched vanguards for 28 days then named a stored guard at the first guess in 83% of trials, against 37% without. So the tier has at least 128 relays.
 

@@ -45,7 +45,7 @@ These are the verdicts of a model checker who wrote none of them. They come from
 | `Visit.AnUnheardHostIsWaitedFor…`; `VisitTest.ADeadServiceIsOffline…` | dea3065f | **Still looser.** The wait is back from 7 s to 14, of the first 15. Five lookups were tried: it makes seven, of which two ask a quorum |
 | `test_a_visit_to_a_dead_host_asks_each_point_once` | eca4c4b5 | Restored to five attempts. 60 runs of 60 pass on a loaded machine |
 | `test_a_minute_of_faults` | 4ad856bd | **Still looser.** It has the same rules, but runs on a quiet machine |
-| `test_a_full_service_is_busy_until_it_freezes` | eca4c4b5 | **Still looser:** 6.5 s for 2. The promise allows 6 s for a slow host |
+| `test_a_full_service_is_busy_until_it_freezes` | eca4c4b5 | It had 6.5 s for 2. Since this verdict it has 2 s again, and first rests for 5 s more, so that no point still counts the host as slow |
 | The directory's check of schedules | 1bf4bc1f | **Still looser** for visits, which it holds to one liar, as is promised. Since this verdict it counts only the liars that answered that visit. The old count of seats that lack a revision was wrong: it counted a liar twice |
 | Three checkers that copied the rule for catching up | 1bf4bc1f | The old ones were wrong, and today's are stricter. They are [not wholly independent](reading-seats.md#the-checkers-came-first) |
 | `test_a_vote_on_the_cap…` | bce0dade | Restored: a vote raises a weight again, though not past the default cap. 20 runs of 20 pass |

@@ -17,10 +17,11 @@ A model reader numbered them: known issues (K), unlisted bugs (U), loosened test
 | U35 | Fixed | [replacement-waits-for-ever](bugs/replacement-waits-for-ever.md) |
 | U47, T10 | Fixed | [clock-step-counted-twice](bugs/clock-step-counted-twice.md) |
 | T1 | Fixed | Expected to fail again: [six-guards-die-while-running](bugs/six-guards-die-while-running.md) |
-| T5, T9a, T11, T15 | Fixed | [loosened-tests](loosened-tests.md) |
+| T5, T7, T9a, T11, T15 | Fixed | [loosened-tests](loosened-tests.md) |
 | T8 | Fixed | [known-a14](bugs/known-a14.md) |
 | T12 | Fixed | `UnvisitedHost.*` has its first bounds |
 | T16, T17 | Fixed | In 0.4.0 |
+| T18 | Fixed | In 0.4.0. Only the case of 80 relays, which the first test lacked, leaves out the upkeep |
 | C15 | Fixed | [lone-authority-moves-unheard](bugs/lone-authority-moves-unheard.md) |
 | W8 | Fixed | [second-host-too-impatient](bugs/second-host-too-impatient.md) |
 | X17, X20, X29 | Fixed | The documents now agree |
@@ -62,6 +63,7 @@ A model reader numbered them: known issues (K), unlisted bugs (U), loosened test
 | K20, C7, W11 | Tried and failed | [quota-passed-by-visitors](bugs/quota-passed-by-visitors.md), in an earlier release |
 | U23 | Tried and failed | [plain-name-cannot-resume](bugs/plain-name-cannot-resume.md) |
 | U24, C2 | Tried and failed | [six-guards-die-while-running](bugs/six-guards-die-while-running.md) |
+| U33 | Tried and failed | It did not come back: [rare-failures](rare-failures.md) |
 | U34, C13 | Tried and failed | [limits-of-keys-and-names](bugs/limits-of-keys-and-names.md) |
 | U43 | Tried and failed | [many-transfers-on-a-thin-line](bugs/many-transfers-on-a-thin-line.md) |
 | K10 | Argued impossible | [known-a31-exhaustion](bugs/known-a31-exhaustion.md) |
@@ -77,9 +79,11 @@ A model reader numbered them: known issues (K), unlisted bugs (U), loosened test
 | K35 | Argued impossible | [known-a20-wiped-and-gone](bugs/known-a20-wiped-and-gone.md) |
 | K38, K39, U46 | Argued impossible | [known-a14](bugs/known-a14.md) |
 | U10, U14, U17, U18, C10, C11, C16, W20 | Argued impossible | [limits-of-keys-and-names](bugs/limits-of-keys-and-names.md) |
+| U30 | Argued impossible | [offline-beside-live-instance](bugs/offline-beside-live-instance.md), for a stop |
 | U45 | Argued impossible | [known-a19-forks](bugs/known-a19-forks.md) |
 | U52, T3, C6 | Argued impossible | [plain-name-cannot-resume](bugs/plain-name-cannot-resume.md) |
 | U53, W9, X18 | Argued impossible | [short-absence-fails-visits](bugs/short-absence-fails-visits.md) |
+| C14 | Argued impossible | [busy-hosts](busy-hosts.md#one-guards-line) |
 | C17 | Argued impossible | [known-a21-unix-cut-looks-whole](bugs/known-a21-unix-cut-looks-whole.md) |
 | X19, X22, X28 | Argued impossible | The documents now agree on the weaker statement, which is the true one |
 | X24 | Argued impossible | [reload-resets-other-loops](bugs/reload-resets-other-loops.md) |
@@ -90,5 +94,9 @@ A model reader numbered them: known issues (K), unlisted bugs (U), loosened test
 | K7, U37, U41 | Not reached | Weighed only on paper: [hedges-tip-a-full-network](bugs/hedges-tip-a-full-network.md) |
 | K24, K34, K36 | Not reached | Weighed only on paper: [known-a19-forks](bugs/known-a19-forks.md), [known-a35-wrong-period](bugs/known-a35-wrong-period.md), [known-a20-upgrade-mid-vote](bugs/known-a20-upgrade-mid-vote.md) |
 | K27, K28, K29, K30, U12, U13, C12 | Not reached | Limits of privacy that Tor shares |
-| T6, T7 | Not reached | Judged, and still looser: [loosened-tests](loosened-tests.md) |
-| K9, K14, K19, U25, U28, U30, U33, U39, T18, C14, C18 | Not reached | |
+| T6 | Not reached | Judged, and still looser: [loosened-tests](loosened-tests.md) |
+| U28, U39 | Not reached | They need dozens of machines |
+| C18 | Not reached | The promises that were narrowed after 0.3.0 stay so. Most are also a W |
+| K19 | Not reached | Weighed only on paper: [paused-peer-vanishes](bugs/paused-peer-vanishes.md) |
+| K14 | Not reached | One cure failed in an earlier release, and another is untried: [longer-line-taken-for-a-queue](bugs/longer-line-taken-for-a-queue.md) |
+| K9, U25 | Not reached | |

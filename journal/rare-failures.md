@@ -20,6 +20,9 @@ Of the four other failures, one was our own doing. A shell that ends orphans its
 resumes a process that a test has paused. The other three fell in one minute in which a host took 5 s to stop: two false reports of an unwell
 backend, and a SOCKS `04` just after a host's restart. We put them down to starvation, and did not trace them.
 
+For 0.4.1 we tried to bring those three back, and failed. Four hosts with `--health` were paused for nine tenths of the time, for up to 0.2, 1, 3 and 6 s at once, and restarted after every third visit.
+All 633 visits were served, through 211 restarts, and no `status` called a backend unwell. The hosts were not paused while they started, nor were the backends.
+
 ## What we did not do
 
 Running a failed test again would have hidden the product's fault. Dropping the sanitized run would have halved the risk and the time,

@@ -6,4 +6,9 @@
 
 **Fix.** The evidence says whether the directories list another instance, and the verdict is then `rendezvous_failed`. The request still fails, since it may have arrived.
 
-**Test.** `Instances.TheLossOfASessionsOwnIsOfflineOnlyIfNoOtherIsListed`.
+**Why it cannot be served.** Take two histories. In one the path broke before the request passed. In the other it broke just after, and the backend acted on it.
+The client hears the same in both, and the only process that knows has ended. So to serve the first is to repeat the second, and no request may arrive twice.
+A stopping host could wait longer, but `--drain` bounds that, and a path can stay broken past any bound. A replaced process could pass its count of each session's streams to its successor.
+That would need a new question on the wire, and would not help a stop. It was not built.
+
+**Test.** `Instances.TheLossOfASessionsOwnIsOfflineOnlyIfNoOtherIsListed`. Expected to fail: `test_winding_down.py::test_an_early_request_on_a_broken_path_outlives_its_hosts_stop`.

@@ -79,9 +79,11 @@ def test_a_full_service_is_busy_until_it_freezes(lab, network):
     status = host.status()
     assert "overloaded" not in status.get("trouble", "") and status["services"][0]["busy"] > 0
 
+    # A point is more patient for 10 s after a late answer, as the flood may have had.
+    time.sleep(5)
     host.pause()
-    # A host's last word shows that it is alive for 1 s, or for 6 s if load had made it slow.
-    time.sleep(6.5)
+    # For a second, a point takes the host's last word as proof that it is alive.
+    time.sleep(2)
     during = flood("--duration=6s")
     assert_fails(client, address, 80, "timeout")
     ledger = during.ledger()

@@ -6,7 +6,7 @@ import socket
 import time
 
 import pytest
-from harness import echo, eventually, read_exactly, run
+from harness import echo, eventually, known_issue, promised, read_exactly, run
 from harness.valves import Valve
 from test_standby import answerer, host_with, service
 
@@ -286,3 +286,23 @@ def test_a_stream_older_than_its_hosts_points_outlives_an_untold_take_over(lab, 
     assert select.select([stream], [], [], 15)[0], "the stream has not resumed"
     assert not stream.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR), "the stream was reset"
     assert stream.recv(1) == b"?"
+
+
+@known_issue
+def test_an_early_request_on_a_broken_path_outlives_its_hosts_stop(lab, network):
+    valve = Valve(lab)
+    client, first = lab.client(network, "--quick-connect", *valve.flags), first_host(lab, network)
+    assert first.address
+    second = host_with(lab, network, first.state / "keys", b"2", "--standby")
+    eventually(lambda: service(second)["standing_by"])
+    open_stream(lab, client, first.address, "user")
+    valve.hold()
+    stream = lab.enter_context(client.connect(first.address, user="user"))
+    stream.sendall(b"?")
+    first.stop()
+    valve.break_links()
+    valve.release()
+    eventually(lambda: select.select([stream], [], [], 0)[0], "an answer or a reset")
+    with promised():
+        assert not stream.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR), "the stream was reset"
+    assert read_exactly(stream, 2) == b"2?"
