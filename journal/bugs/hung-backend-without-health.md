@@ -9,7 +9,7 @@
 **Fix.** Every 5 s it asks the kernel how many callers wait at that port, and whether the backend holds any connection open.
 If callers wait for a minute, with none accepted and no such connection, the backend is unwell: see `DeafListener`. A visitor who holds the only worker has such a connection, and a flood has its callers accepted.
 
-**What failed.** At first a half-closed connection did not count, so a model tester's visitor moved a service by reading a long answer. Only that tester's script shows this.
+**What failed.** At first a visitor could move a service, with [a half-closed connection](half-closed-visitor-makes-backend-deaf.md).
 
 **Cost.** One more question to the kernel every 5 s for each backend. A server that accepts less than once a minute on purpose is now unwell.
 

@@ -19,7 +19,7 @@
 | Acknowledgements that wait only while the line is full keep it just full, and TCP the other way is then slow | For 20 s more they wait 300 ms. The 16 downloads rose from 2.4 to 5.7 Mbit/s |
 | Resumes waited in one list with sessions' lookups | They go first |
 
-**What failed.** At first none followed a record either, so a model tester's upload starved its session's download. Only that tester's script shows this.
+**What failed.** At first none followed a record either, so [an upload starved its session's download](upload-starves-its-sessions-download.md).
 
 **Rejected.** To send all handshakes ahead of sessions would let a flood of joins stall open streams.
 

@@ -88,8 +88,8 @@ bool has_file(const inet_diag_msg& connection) {
   return connection.idiag_state != TCP_LISTEN && connection.idiag_inode != 0;
 }
 
-// Whether a connection that was accepted at that port can still bring bytes, or has some to send.
-// Also if the kernel does not say.
+// Whether a process holds open a connection that was accepted at that port. One that its peer has
+// half-closed may still be getting its answer. Also if the kernel does not say.
 bool may_serve_anyone(std::uint8_t family, std::uint16_t port) {
   Question request = question(family);
   request.header.nlmsg_flags |= NLM_F_DUMP;

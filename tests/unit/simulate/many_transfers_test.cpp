@@ -57,6 +57,16 @@ TEST_P(ManyTransfers, ToAHostOutliveItsGuard) {
   EXPECT_EQ(network_.at_client.open, kSessions);
 }
 
+TEST_P(ManyTransfers, AnUploadDoesNotStarveItsSessionsDownload) {
+  open_streams(1, network_.client);
+  send(network_.host, network_.at_host, 10'000'000, 20s);
+  send(network_.client, network_.at_client, 1'000'000, 20s);
+  const std::size_t before = network_.at_client.bytes;
+  network_.run_for(40s);
+  // The line has room for 20 MB.
+  EXPECT_GT(network_.at_client.bytes - before, 1'000'000U);
+}
+
 // A known issue: the promise is expected to fail.
 TEST_P(ManyTransfers, ToAClientCanKeepTheirSessionsFromOpeningMore) {
   open_streams(10, network_.client);
