@@ -234,7 +234,10 @@ std::size_t SystemLoop::unattended_callers(const SocketAddress& address) {
   if (endpoint == nullptr || !endpoint->is_loopback()) return 0;
   const auto listener = find_socket(*endpoint, {});
   if (!listener || listener->idiag_rqueue == 0) return 0;
-  return may_serve_anyone(listener->idiag_family, endpoint->port) ? 0 : listener->idiag_rqueue;
+  // A program may listen at one port in each family.
+  const bool serves =
+      may_serve_anyone(AF_INET, endpoint->port) || may_serve_anyone(AF_INET6, endpoint->port);
+  return serves ? 0 : listener->idiag_rqueue;
 }
 
 bool SystemLoop::seen_listening(const SocketAddress& address) {

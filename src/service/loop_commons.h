@@ -25,8 +25,11 @@ struct BackendRecord {
   std::atomic<Time> occupied;
   // A WebSocket that carries nothing may have held that worker:
   std::atomic<Time> kept_quiet;
-  // How many visitors it has been given.
+  // How many visitors it has been given, and how many of those are still connected.
   std::atomic<std::uint64_t> connected;
+  std::atomic<std::uint64_t> open;
+  // The last look found some: see Loop::unattended_callers.
+  std::atomic<bool> has_unattended_callers;
 
   std::mutex turns_mutex;
   std::list<DialTurn*> turns;
@@ -57,6 +60,8 @@ class LoopCommons {
   std::shared_ptr<BackendRecord> record_of(const std::string& place);
   // Those whose record shows a reason to leave a probe unanswered, since then.
   std::vector<std::string> places_occupied(Time since) const;
+  // Whether any backend may be serving a visitor now.
+  bool has_attended_visitor() const;
 
   // A random alias for a session. Its source address comes again only after all others, and once it
   // is released.

@@ -70,9 +70,11 @@ class Pipe : public StreamSide {
 
   // Keeps that, in place of any other, until the pipe is destroyed.
   void hold(OpenFiles::Lease file) { file_ = std::move(file); }
+  void keep(std::shared_ptr<void> token) { token_ = std::move(token); }
 
  private:
   OpenFiles::Lease file_;
+  std::shared_ptr<void> token_;
 };
 
 // Arms the reset at once, so that it comes even if this process is killed.

@@ -5,6 +5,7 @@ import signal
 import socket
 import subprocess
 import sys
+import tempfile
 import time
 
 from harness import eventually, read_exactly
@@ -12,10 +13,13 @@ from harness.replicas import Replicas, service_of, visit
 from harness.servers import running
 
 ONE_AT_A_TIME = """
-import contextlib, socket, sys, time
-server = socket.create_server(("127.0.0.1", int(sys.argv[1])))
+import contextlib, select, socket, sys, time
+port, path = int(sys.argv[1]), sys.argv[2]
+servers = [socket.create_server(("127.0.0.1", each)) for each in (port, port + 1)]
+servers.append(socket.create_server(path, family=socket.AF_UNIX))
 print(flush=True)
 while True:
+    server = select.select(servers, [], [])[0][0]
     with server.accept()[0] as stream, contextlib.suppress(OSError):
         while block := stream.recv(99):
             stream.sendall(block)
@@ -26,18 +30,19 @@ while True:
 
 
 def start_server(lab):
-    port = lab.port()
-    words = [sys.executable, "-c", ONE_AT_A_TIME, str(port)]
+    """Its one worker listens in three places."""
+    port, path = lab.port(2), lab.enter_context(tempfile.TemporaryDirectory()) + "/socket"
+    words = [sys.executable, "-c", ONE_AT_A_TIME, str(port), path]
     server = lab.enter_context(running(*words, stdout=subprocess.PIPE))
     lab.callback(server.send_signal, signal.SIGCONT)
     server.stdout.readline()
-    return server, f"127.0.0.1:{port}"
+    return server, {7: f"127.0.0.1:{port}", 8: f"127.0.0.1:{port + 1}", 9: f"unix:{path}"}
 
 
-def host_of_held_server(lab, network, client, half_closed):
+def host_of_held_server(lab, network, client, port, half_closed=False):
     """One visitor holds its only worker, by silence or by a long answer, and another waits."""
-    held = lab.host(network, {7: start_server(lab)[1]})
-    holder = lab.enter_context(client.connect(held.address, 7))
+    held = lab.host(network, start_server(lab)[1])
+    holder = lab.enter_context(client.connect(held.address, port))
     request = b"+" if half_closed else b"x"
     holder.sendall(request)
     assert read_exactly(holder, 1) == request
@@ -48,22 +53,22 @@ def host_of_held_server(lab, network, client, half_closed):
 
 
 def test_a_frozen_backend_yields_and_one_that_a_visitor_holds_does_not(lab, network, client):
-    held = host_of_held_server(lab, network, client, half_closed=False)
-    answering = host_of_held_server(lab, network, client, half_closed=True)
-    site, (server, target) = Replicas(lab, network), start_server(lab)
-    first = site.start("first", f"--port=7={target}")
+    held = {port: host_of_held_server(lab, network, client, port) for port in (7, 8, 9)}
+    answering = host_of_held_server(lab, network, client, 7, half_closed=True)
+    site, (server, targets) = Replicas(lab, network), start_server(lab)
+    first = site.start("first", f"--port=7={targets[7]}", f"--port=8={targets[8]}")
     assert first.address == site.address
     standby = site.start("standby", "--standby")
     eventually(lambda: service_of(standby).get("standing_by"))
     server.send_signal(signal.SIGSTOP)
     os.waitpid(server.pid, os.WUNTRACED)
-    # So that the held one would be found first.
+    # So that the held ones would be found first.
     time.sleep(7)
-    with client.connect(site.address, 7) as waiting:
+    with client.connect(site.address, 7) as waiting, client.connect(site.address, 8):
         waiting.sendall(b"x")
         eventually(lambda: "accepted no connection" in service_of(first).get("unwell", ""))
         eventually(lambda: visit(client, site.address).by == "standby")
-        assert "unwell" not in service_of(held)
+        assert [port for port, host in held.items() if "unwell" in service_of(host)] == []
         assert "unwell" not in service_of(answering)
         server.send_signal(signal.SIGCONT)
         assert read_exactly(waiting, 1) == b"x"
