@@ -10,10 +10,11 @@ namespace lh {
 namespace {
 
 constexpr Duration kProbeGap = 2s;
-// For an answer to one dial. It grows, since the backend may only be far away.
-constexpr Duration kLeastPatience = 250ms;
+// For an answer to one dial, beyond two round trips. A queue moves by one backlog in that time.
+// It grows, since the backend may only be far away.
+constexpr Duration kLeastPatience = 10ms;
 constexpr Duration kMostPatience = 2s;
-constexpr Duration kBacklogPause = 25ms;
+constexpr Duration kBacklogPause = 5ms;
 constexpr std::size_t kMostWindow = 64;
 constexpr Duration kLongQueue = 2s;
 // Well inside the time that a client gives a connection.

@@ -91,8 +91,8 @@ class Backend {
   std::size_t trying_ = 0;
   std::size_t window_ = 1;
   Time last_taken_;
-  // How long the last dial that worked took.
-  Duration round_trip_{};
+  // How long the last dial that worked took, and until then a guess.
+  Duration round_trip_ = 120ms;
   std::unique_ptr<Socket> probe_;
   Timer next_probe_;
 };

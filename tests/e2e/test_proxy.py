@@ -11,6 +11,7 @@ from contextlib import closing, suppress
 import pytest
 from harness.backends import echo
 from harness.clocks import wrong_by
+from harness.known import known_issue, promised
 from harness.program import PATIENCE, eventually, run
 from harness.socks import SocksError, read_all, read_exactly
 
@@ -207,6 +208,16 @@ def test_credentials_share_nothing_and_one_identity_shares_a_visit(lab, network,
     client.curl(f"http://{address}/", http=True)
     assert counts(client)["visits"] == client.status()["cached_descriptors"] == 4
     assert counts(client)["lookups"] >= 4
+
+
+@known_issue
+def test_credentials_that_await_a_challenge_share_nothing(lab, network, address):
+    client = lab.client(network)
+    for user in ("ann", "bob"):
+        login = ["--proxy-anyauth", "--proxy-user", f"{user}:x"]
+        assert client.curl(f"http://{address}/", *login, http=True).stdout == b"hello"
+    with promised():
+        assert client.status()["cached_descriptors"] == 2
 
 
 def test_throwaway_credentials_do_not_push_out_a_used_session(lab, network, address):

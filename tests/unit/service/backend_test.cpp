@@ -16,6 +16,19 @@
 namespace lh {
 namespace {
 
+// A loopback socket that accepts nobody by itself.
+std::pair<int, Endpoint> bare_listener(int backlog, int flags = 0) {
+  const int server = socket(AF_INET, SOCK_STREAM | flags, 0);
+  sockaddr_in raw{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  socklen_t size = sizeof raw;
+  EXPECT_EQ(bind(server, reinterpret_cast<const sockaddr*>(&raw), size), 0);
+  EXPECT_EQ(::listen(server, backlog), 0);
+  EXPECT_EQ(getsockname(server, reinterpret_cast<sockaddr*>(&raw), &size), 0);
+  Endpoint address = Endpoint::parse("127.0.0.1:0").value();
+  address.port = ntohs(raw.sin_port);
+  return {server, address};
+}
+
 class BackendTest : public testing::Test {
  protected:
   void run_for(Duration span) {
@@ -77,14 +90,7 @@ TEST_F(BackendTest, AConnectionThatNoStreamTookEndsInAReset) {
 }
 
 TEST_F(BackendTest, OneThatAcceptsAndResetsAtOnceHasConnected) {
-  const int server = socket(AF_INET, SOCK_STREAM, 0);
-  sockaddr_in raw{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
-  socklen_t size = sizeof raw;
-  ASSERT_EQ(bind(server, reinterpret_cast<const sockaddr*>(&raw), size), 0);
-  ASSERT_EQ(::listen(server, 1), 0);
-  ASSERT_EQ(getsockname(server, reinterpret_cast<sockaddr*>(&raw), &size), 0);
-  Endpoint address = Endpoint::parse("127.0.0.1:0").value();
-  address.port = ntohs(raw.sin_port);
+  const auto [server, address] = bare_listener(1);
 
   // With no threads the dial begins at once, and is looked at only when the loop runs.
   Workers none(loop_, 0);
@@ -143,6 +149,29 @@ TEST_F(BackendTest, OneThatStopsAcceptingIsBackedUpAndItsDeadSocketIsDown) {
   while (!dials.empty()) run_for(10ms);
   EXPECT_FALSE(backend->backed_up());
   EXPECT_FALSE(backend->is_up());
+}
+
+TEST_F(BackendTest, OneWithAShortBacklogThatKeepsAcceptingTakesAWholeQueue) {
+  const auto [server, address] = bare_listener(0, SOCK_NONBLOCK);
+  Timer next(loop_);
+  const Task take_one = [&, listener = server] {
+    if (const int caller = accept(listener, nullptr, nullptr); caller >= 0) close(caller);
+    next.start(2ms, take_one);
+  };
+  take_one();
+
+  const auto backend = std::make_shared<Backend>(loop_, address);
+  Workers none(loop_, 0);
+  std::list<BackendDial> dials;
+  int turned_away = 0;
+  while (dials.size() < 64) {
+    const auto dial = dials.emplace(dials.end(), backend, none, nullptr, true);
+    dial->on_connected = [&dials, dial](std::unique_ptr<Pipe>) { dials.erase(dial); };
+    dial->on_failed = [&, dial](bool /*busy*/) { ++turned_away, dials.erase(dial); };
+  }
+  while (!dials.empty()) run_for(10ms);
+  close(server);
+  EXPECT_EQ(turned_away, 0);
 }
 
 TEST(DeafListener, OnlyABacklogThatNobodyTakesFromHasHung) {
