@@ -232,6 +232,11 @@ void Publisher::report_soon() {
 void Publisher::report() {
   const auto period = current_period();
   const auto volume = period ? volumes_.find(*period) : volumes_.end();
+  // After a rollover, the new period may have what another host sealed before the request.
+  if (contents_ && !waiters_.empty() && volume != volumes_.end() && volume->second.adopted &&
+      !std::exchange(volume->second.must_seal, true)) {
+    queue(*period, volume->second);
+  }
   // Asking for a revision ends the publication before it, so any that is acknowledged is newer.
   const auto acknowledgement = volume != volumes_.end() && volume->second.publication
                                    ? volume->second.publication->acknowledgement()

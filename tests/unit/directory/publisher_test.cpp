@@ -242,6 +242,25 @@ TEST(Publisher, PicksItsOwnMomentBeforeRollover) {
   EXPECT_THAT(by_third, testing::Each(testing::Gt(10)));
 }
 
+TEST(Publisher, ARevisionAskedForAcrossARolloverIsNotAnotherHostsOldOne) {
+  Scene scene({.period = 60s, .into_period = 27s});
+  scene.rivals_suffice = true;
+  scene.published();
+  const Period coming = next(scene.period());
+  scene.announce(coming);
+  scene.run_signed(20s);
+  for (int count = 0; count < 4; ++count) {
+    scene.publish(scene.other_host);
+    scene.run(1s);
+  }
+  scene.run_signed(scene.calendar().start(coming) - scene.scheduler.wall() - 1ms);
+  const Revision earlier = scene.acknowledged(coming);
+  ASSERT_NE(scene.publisher()->status().period, coming);
+  const auto acknowledgement = publish_now(scene).value();
+  EXPECT_EQ(acknowledgement.period, coming);
+  EXPECT_GT(acknowledgement.revision, earlier);
+}
+
 TEST(Publisher, DoesNotAuditEachTimeTheNetworkSeemsToComeBack) {
   Scene scene;
   scene.published();

@@ -188,7 +188,7 @@ void World::publish(Node host) {
                            .merge =
                                [this](const wire::Descriptor& rival) {
                                  rivals.push_back(rival.revision);
-                                 return false;
+                                 return rivals_suffice;
                                }});
     publisher->on_status = [this] { note_acknowledgements(); };
     contents.instances = {{.id = {.start = static_cast<std::uint32_t>(random())}}};

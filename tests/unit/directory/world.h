@@ -201,6 +201,8 @@ class World {
   const Node client;
   const IdentityKey identity;
   std::vector<Revision> rivals;
+  // Whether a host adopts them, as one that shares an address does.
+  bool rivals_suffice = false;
 
  private:
   class SimulatedCourier;
