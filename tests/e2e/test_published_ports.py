@@ -362,3 +362,51 @@ while True:
     status = command(lab, client, "run", "--", *program).wait(PATIENCE)
     with promised():
         assert status in (0, IN_DOUBT)
+
+
+def test_a_server_on_the_first_address_of_localhost_is_published(lab, client):
+    """As Node.js listens."""
+    if not os.path.exists("/etc/gai.conf"):
+        pytest.skip("this machine has no gai.conf to replace")
+    server = """
+import socket
+family, *_, address = socket.getaddrinfo("localhost", 7, type=socket.SOCK_STREAM)[0]
+listener = socket.create_server(address, family=family)
+while True:
+    listener.accept()[0].sendall(b"!")
+"""
+    place = ("127.0.0.1", lab.port())
+    words = ["--publish", f"7=127.0.0.1:{place[1]}", "--", sys.executable, "-c", server]
+    command(lab, client, "run", *words)
+    host = narrow_socket(lab)
+    eventually(lambda: host.connect_ex(place) == 0, "the published port")
+    assert host.recv(1) == b"!"
+
+
+@known_issue
+def test_a_crowd_does_not_overflow_a_published_server_that_defers_accepts(lab, client):
+    """Those whom its kernel drops wait for TCP to try again, at ever longer gaps."""
+    server = """
+import socket, struct
+SO_MEMINFO = 55
+listener = socket.socket()
+listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 30)
+listener.bind(("", 7))
+listener.listen(5)
+input()
+print(struct.unpack("9I", listener.getsockopt(socket.SOL_SOCKET, SO_MEMINFO, 36))[-1])
+"""
+    place = ("127.0.0.1", lab.port())
+    words = ["--publish", f"7=127.0.0.1:{place[1]}", "--", sys.executable, "-uc", server]
+    process = command(lab, client, "run", *words, bufsize=0)
+    crowd = [narrow_socket(lab) for _ in range(30)]
+    for visitor in crowd:
+        eventually(lambda: visitor.connect_ex(place) == 0, "the published port")
+    time.sleep(A_WHILE)
+    for visitor in crowd:
+        visitor.sendall(b"?")
+    time.sleep(A_WHILE)
+    process.stdin.write(b"\n")
+    dropped = int(process.stdout.readline())
+    with promised():
+        assert dropped == 0

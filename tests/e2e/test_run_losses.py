@@ -363,3 +363,23 @@ print()
     time.sleep(A_WHILE)
     process.send_signal(signal.SIGCONT)
     assert process.wait(PATIENCE) == status
+
+
+@known_issue
+def test_run_succeeds_though_two_connections_had_one_source_port(lab, network, client):
+    address = lab.host(network, {port: lab.backend(echo) for port in (7, 8)}).address
+    script = f"""
+import socket
+streams = [socket.socket(), socket.socket()]
+for port, stream in enumerate(streams, 7):
+    stream.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    stream.bind(("127.0.0.1", 5000))
+    stream.connect(("{address}", port))
+    stream.sendall(b"?")
+    stream.recv(1, socket.MSG_PEEK)
+print("answered")
+"""
+    process = command(lab, client, "run", "--", sys.executable, "-c", script)
+    assert process.communicate(timeout=PATIENCE)[0] == b"answered\n"
+    with promised():
+        assert process.returncode == 0
