@@ -58,9 +58,10 @@ class SavedFile::Slot {
   const Path& path() const { return path_; }
   void make_folder_too() { makes_folder_ = true; }
 
-  void fill(Bytes content, IfUnsynced left = IfUnsynced::kNew) {
+  void fill(Bytes content, IfUnsynced left = IfUnsynced::kNew, Task check = {}) {
     const std::lock_guard lock(filling_);
     left_ = left;
+    check_ = std::move(check);
     erase(content_);
     content_ = std::move(content);
   }
@@ -68,18 +69,25 @@ class SavedFile::Slot {
   // With nothing new to write, it gives the last write's failure.
   std::optional<std::string> write(bool keep_if_failed) {
     const std::lock_guard lock(writing_);
-    std::optional<Bytes> content = take();
-    if (content) failure_ = store(*content);
+    auto [content, check] = take();
+    if (content) failure_ = store(*content, check);
     if (failure_ && keep_if_failed) put_back(content);
     erase(content);
     return failure_;
   }
 
+  void clear() {
+    const std::scoped_lock lock(writing_, filling_);
+    erase(content_);
+    failure_.reset();
+  }
+
  private:
-  std::optional<std::string> store(const Bytes& content) const {
+  std::optional<std::string> store(const Bytes& content, const Task& check) const {
     bool agrees = false;
     if (reread_ != nullptr) failure_of([&] { agrees = reread_(path_) == content; });
     const auto failure = failure_of([&] {
+      if (check) check();
       if (makes_folder_) make_private_folder(path_.parent_path());
       replace_file(path_, content, left_);
     });
@@ -87,9 +95,9 @@ class SavedFile::Slot {
     return failure && agrees ? failure_of([&] { sync_parent(path_); }) : failure;
   }
 
-  std::optional<Bytes> take() {
+  std::pair<std::optional<Bytes>, Task> take() {
     const std::lock_guard lock(filling_);
-    return std::exchange(content_, std::nullopt);
+    return {std::exchange(content_, std::nullopt), check_};
   }
 
   void put_back(std::optional<Bytes>& content) {
@@ -102,6 +110,7 @@ class SavedFile::Slot {
   bool makes_folder_ = false;
   std::mutex filling_;
   std::optional<Bytes> content_;
+  Task check_;
   std::atomic<IfUnsynced> left_ = IfUnsynced::kNew;
   std::mutex writing_;
   std::optional<std::string> failure_;
@@ -118,9 +127,17 @@ const Path& SavedFile::path() const { return slot_->path(); }
 
 void SavedFile::make_folder_too() { slot_->make_folder_too(); }
 
-void SavedFile::save(Bytes content, DiskDone done, IfUnsynced left) {
-  slot_->fill(std::move(content), left);
+void SavedFile::save(Bytes content, DiskDone done, IfUnsynced left, Task check) {
+  slot_->fill(std::move(content), left, std::move(check));
   write(std::move(done));
+}
+
+bool SavedFile::abandon() {
+  if (writes_ != 0) return false;
+  retry_.stop();
+  slot_->clear();
+  failure_.reset();
+  return true;
 }
 
 void SavedFile::write(DiskDone done) {

@@ -33,7 +33,10 @@ class SavedFile {
   // Before the first save. Each try at writing then makes the file's folder, if it is missing.
   void make_folder_too();
   // `done` runs once this content or a later one is on the disk, or has failed to get there.
-  void save(Bytes content, DiskDone done = {}, IfUnsynced left = IfUnsynced::kNew);
+  // `check` runs before each try, off the loop, and throws if the file must be left alone.
+  void save(Bytes content, DiskDone done = {}, IfUnsynced left = IfUnsynced::kNew, Task check = {});
+  // Stops repeating a write that has failed. False, and nothing changes, if one is under way.
+  [[nodiscard]] bool abandon();
   // Waits for the disk. False if it refuses, and then it is for the caller to try again.
   [[nodiscard]] bool save_now(Bytes content);
   // Of the last write to end.

@@ -76,17 +76,14 @@ void ClientKeeper::take_list_for_copy() {
       service_, missing.size());
 }
 
-void ClientKeeper::take_edit(GuestFile edit) {
+void ClientKeeper::take_edit(const GuestFile& edit) {
   try {
-    GuestList most = guests_.wanted();
-    for (const auto& [client, key] : edit.guests) most[client] = key;
-    check_client_count(service_, setting_, most);
+    check_client_count(service_, setting_, guests_.wanted_with(edit.guests));
   } catch (const UsageError& error) {
-    log::warning("{}, so the lines that were added to its list are dropped", error.what());
-    std::erase_if(edit.guests, [this](const auto& guest) {
-      return std::ranges::count(guests_.allowed(), guest) == 0;
-    });
+    log::warning("{}, so the edit of its list is not applied", error.what());
+    return;
   }
+  log::info("service '{}': reloading its list, which has been edited", service_);
   guests_.adopt(edit);
   review();
 }

@@ -47,7 +47,7 @@ class ClientKeeper {
   };
 
   void take_list_for_copy();
-  void take_edit(GuestFile edit);
+  void take_edit(const GuestFile& edit);
   void follow_lists();
   void store();
   void when_stored(const DiskDone& done);

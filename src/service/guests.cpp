@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include "base/error.h"
-#include "base/log.h"
 
 namespace lh {
 namespace {
@@ -15,6 +14,25 @@ constexpr std::string_view kUnsaved =
     "the host goes on trying to store the list, and is unhealthy until it has; a restart before "
     "then may let the client in";
 
+// How the failure of a write begins if it has not touched the file.
+constexpr std::string_view kLeftAlone = "the list is left as it is";
+
+bool was_left_alone(const std::optional<std::string>& failure) {
+  return failure && failure->starts_with(kLeftAlone);
+}
+
+// A file that cannot be read may be an edit with a slip in it.
+void require_nothing_lost(const Path& file, const std::optional<GuestList>& adopted,
+                          const GuestList& next) {
+  try {
+    const auto found = load_guests(file);
+    if (found && found->is_edited && found->guests != adopted && found->guests != next)
+      throw Error(fmt::format("{} has an edit that awaits a reload", file.string()));
+  } catch (const std::runtime_error& error) {
+    throw Error(fmt::format("{}: {}", kLeftAlone, error.what()));
+  }
+}
+
 Bytes reread(const Path& file) {
   return stored_form(load_guests(file).value_or(GuestFile()).guests);
 }
@@ -25,15 +43,17 @@ Guests::Guests(Scheduler& scheduler, const std::optional<Path>& file) : schedule
   if (file) file_.emplace(scheduler, *file, reread);
 }
 
-GuestList Guests::wanted() const {
-  GuestList all = allowed_;
-  all.insert(joining_.begin(), joining_.end());
-  return all;
+GuestList Guests::wanted() const { return wanted_with(allowed_); }
+
+GuestList Guests::wanted_with(GuestList list) const {
+  for (const auto& [client, key] : joining_) list[client] = key;
+  return list;
 }
 
 void Guests::adopt(const GuestFile& read) {
   const GuestList before = std::exchange(allowed_, read.guests);
   edit_ = read.is_edited ? std::optional(read.guests) : std::nullopt;
+  ++adoptions_;
   if (settled()) return;
   std::erase_if(allowed_, [this](const auto& guest) {
     return joining_.contains(guest.first) || leaving_.contains(guest.first);
@@ -58,6 +78,10 @@ void Guests::allow(const std::string& client, const DhPublic& key, const DiskDon
     const auto is_in = [&](const GuestList& list) {
       return list.contains(client) && list.at(client) == key;
     };
+    if (was_left_alone(failure)) {
+      if (is_in(joining_)) withdraw(client);
+      return done("nothing has changed, since " + *failure);
+    }
     if (is_in(allowed_)) {
       joining_.erase(client);
       return done(std::nullopt);
@@ -68,6 +92,12 @@ void Guests::allow(const std::string& client, const DhPublic& key, const DiskDon
     leaving_.erase(client);
     done(std::nullopt);
   });
+}
+
+void Guests::withdraw(const std::string& client) {
+  joining_.erase(client);
+  if (joining_.empty() && leaving_.empty() && file_ && file_->abandon()) return;
+  save([](const auto& /*failure*/) {});
 }
 
 // The write that failed may still have put the client in the file.
@@ -109,22 +139,22 @@ void Guests::forget_those_who_left() {
 void Guests::save(const DiskDone& done) {
   if (!file_) return scheduler_.defer(lifetime_.guard([done] { done(std::nullopt); }));
   look_for_edit(file_->path());
-  const DiskDone saved = [this, done](const std::optional<std::string>& failure) {
+  const DiskDone saved = [this, done, before = adoptions_](const auto& failure) {
+    if (was_left_alone(failure) && adoptions_ != before) return save(done);
     if (!failure) edit_.reset();
     forget_those_who_left();
     done(failure);
   };
   file_->save(stored_form(wanted()), within(scheduler_, kLongestWrite, lifetime_.guard(saved)),
-              joining_.empty() ? IfUnsynced::kNew : IfUnsynced::kOld);
+              joining_.empty() ? IfUnsynced::kNew : IfUnsynced::kOld,
+              std::bind_front(require_nothing_lost, file_->path(), edit_, wanted()));
 }
 
-// The disk's thread works in order, so this reads what the next write replaces.
+// The disk's thread works in order, so this reads what the next write would replace.
 void Guests::look_for_edit(const Path& file) {
   const auto found = std::make_shared<GuestFile>();
-  const DiskDone compare = [this, found](const std::optional<std::string>& failure) {
-    if (failure) log::warning("a list that cannot be read is being replaced: {}", *failure);
-    if (!found->is_edited || std::exchange(edit_, found->guests) == found->guests) return;
-    on_edit(*found);
+  const DiskDone compare = [this, found](const auto& /*failure*/) {
+    if (found->is_edited && found->guests != edit_) on_edit(*found);
   };
   run_on_disk(
       scheduler_, [file, found] { *found = load_guests(file).value_or(GuestFile()); },

@@ -11,7 +11,8 @@ inline constexpr std::string_view kOvertaken = "the client was revoked meanwhile
 
 // One service's GuestList, and the file that keeps it. A client is let in only once it is on the
 // disk, and is shut out before it is off it. After a failed write the file is written again until
-// it matches, and meanwhile cannot bring back a client.
+// it matches, and meanwhile cannot bring back a client. No write replaces a file that cannot be
+// read, or an edit that has not been adopted.
 class Guests {
  public:
   // With no file, nothing is stored.
@@ -21,6 +22,8 @@ class Guests {
   const GuestList& allowed() const { return allowed_; }
   // With those that will be, once they are stored.
   GuestList wanted() const;
+  // The most that would be wanted if that list were adopted.
+  GuestList wanted_with(GuestList list) const;
   // The key that `revoke` would return.
   std::optional<DhPublic> key_of(const std::string& client) const;
   // Whether the file has caught up with every change.
@@ -35,13 +38,14 @@ class Guests {
   // and never calls `done`.
   std::optional<DhPublic> revoke(const std::string& client, const DiskDone& done);
 
-  // A write has replaced an edit that no reload had read, and which is yet to be adopted.
+  // A write has met an edit that no reload had read, and fails unless this adopts it.
   Callback<const GuestFile&> on_edit;
 
  private:
   void look_for_edit(const Path& file);
   void forget_those_who_left();
   void save(const DiskDone& done);
+  void withdraw(const std::string& client);
   void give_up(const std::string& client, const std::string& why, const DiskDone& done);
 
   Scheduler& scheduler_;
@@ -54,6 +58,7 @@ class Guests {
   std::vector<std::string> left_;
   // The last edit that was read, until a write has replaced it.
   std::optional<GuestList> edit_;
+  std::uint64_t adoptions_ = 0;
   std::optional<SavedFile> file_;
   Lifetime lifetime_;
 };

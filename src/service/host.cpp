@@ -197,7 +197,7 @@ void Host::check_clients(const StoredService& found) const {
                     config.name, service_file(state_, config.name, ".clients").string()));
   }
   GuestList most = found.named.value_or(GuestFile()).guests;
-  if (unsettled) most.merge(held->second->guests().wanted());
+  if (unsettled) most = held->second->guests().wanted_with(most);
   check_client_count(config.name, *config.clients, most);
 }
 

@@ -118,6 +118,41 @@ def test_a_reload_reads_the_list_of_a_service_that_was_added(lab, network, clien
     assert "default.clients:1" in private.command("reload", status=1).stderr
 
 
+def key_for(lab, private):
+    return run("client", "key", private.address, "--state", lab.folder("other")).stdout.strip()
+
+
+@pytest.mark.parametrize("slip", ["checksum", "syntax", "too many"])
+def test_no_command_replaces_an_edit_that_a_reload_would_refuse(lab, network, client, slip):
+    private = Private(lab, network, client)
+    keys = {name: key_for(lab, private) for name in ("bob", "carol", "dave")}
+    private.allow()
+    for name in ("bob", "carol"):
+        private.command("service", "allow", "default", name, keys[name])
+    mended = "".join(f'{name} = "{key}"\n' for name, key in keys.items())
+    slips = {
+        "checksum": private.file.read_text().splitlines()[0],
+        "syntax": "alice",
+        "too many": "\n".join(f'c{number} = "{number:064x}"' for number in range(300)),
+    }
+    edit = f"{slips[slip]}\n{mended}"
+    private.file.write_text(edit)
+    for name, key in (("dave", keys["dave"]), ("alice", private.key)):
+        said = private.command("service", "allow", "default", name, key, status=1).stderr
+        assert "nothing has changed" in said and "default.clients" in said
+    assert "not stored" not in private.host.status().get("trouble", "")
+    private.command("service", "revoke", "default", "bob", status=1)
+    assert service(private.host)["clients"] == ["alice", "carol"]
+    assert "default.clients" in private.host.status()["trouble"]
+    assert private.file.read_text() == edit
+    private.file.write_text(mended)
+    private.command("reload")
+    assert service(private.host)["clients"] == ["carol", "dave"] and not private.admits()
+    private.command("service", "revoke", "default", "bob")
+    assert "bob" not in private.file.read_text() and "dave" in private.file.read_text()
+    eventually(lambda: private.host.status()["healthy"])
+
+
 def test_requests_are_answered_when_their_service_is_removed(lab, network, client):
     valve = Valve(lab)
     private = Private(lab, network, client, added=True, flags=valve.flags)

@@ -319,6 +319,24 @@ def test_an_edit_that_awaits_its_reload_outlasts_an_allow(lab, site, client, pai
     eventually(lambda: not service_of(second).get("clients"), "alice to be revoked everywhere")
 
 
+def test_another_hosts_revocation_replaces_no_edit_that_kept_its_checksum(lab, site, pair):
+    first, second = pair
+    for name in ("alice", "bob", "carol"):
+        key = key_of(site, lab.folder(name))
+        for host in pair:
+            change(host, "allow", name, key)
+    file = first.state / "keys/default.clients"
+    checksum, _, *rest = file.read_text().splitlines(keepends=True)
+    file.write_text(edit := "".join([checksum, *rest]))
+    assert "may still be served" in change(second, "revoke", "bob", status=1).stderr
+    eventually(lambda: "CHECKSUM" in first.status().get("trouble", ""))
+    first.stop()
+    assert file.read_text() == edit
+    file.write_text("".join(rest))
+    start_again(first)
+    eventually(lambda: [service_of(host)["clients"] for host in pair] == [["carol"]] * 2)
+
+
 def test_an_old_record_does_not_make_the_setting_lift_a_revocation(site, client, pair):
     first, second = pair
     key, record = key_of(site, client.state), first.state / "default.listed"

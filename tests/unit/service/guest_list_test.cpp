@@ -80,5 +80,24 @@ TEST_F(GuestListFile, OneThatCannotBeWrittenIsNoTroubleOnceItAgrees) {
   EXPECT_FALSE(kept.failure());
 }
 
+TEST_F(GuestListFile, NeitherARepeatedWriteNorTheLastOneReplacesAnEdit) {
+  const Path obstacle = file.string() + ".draft";
+  const std::string edit = "# Nobody\n";
+  ManualScheduler scheduler;
+  {
+    Guests kept(scheduler, file);
+    replace_file(file, stored_form(guests));
+    kept.adopt({guests});
+    make_private_folder(obstacle / "in the way");
+    kept.revoke("checksum", [](const auto& /*failure*/) {});
+    scheduler.advance(5s);
+    load(edit);
+    remove_all(obstacle);
+    scheduler.advance(5s);
+    EXPECT_TRUE(kept.failure());
+  }
+  EXPECT_EQ(text_of(read_file(file).value()), edit);
+}
+
 }  // namespace
 }  // namespace lh
