@@ -152,6 +152,9 @@ class Tenure {
       predecessors_.note_lender_left();
       daemon.say_ready();
     };
+    replacement_->on_last_status = [this](const Json& status) {
+      if (auto& older = predecessors_.older()) older->note_last_status(status);
+    };
     replacement_->on_failed = [&](const std::string& why) {
       tell_starter(why);
       daemon.give_up("the running host was not replaced, and goes on: " + why);

@@ -18,8 +18,7 @@ std::optional<OlderLender> OlderLender::find(const Path& state, int connection, 
   for (const Json& service :
        ask(state, {{"command", "status"}}, 10s).value("services", Json::array())) {
     services[service.at("address").get<std::string>()] = {{"private", service.at("private")},
-                                                          {"generation", service.at("generation")},
-                                                          {"sessions", service.at("sessions")}};
+                                                          {"generation", service.at("generation")}};
   }
   for (Json& service : terms.at("services"))
     service.update(services.value(service.at("address").get<std::string>(), Json::object()));
@@ -36,12 +35,20 @@ void OlderLender::name_in(Json& terms) const {
   terms["older"] = {{"pid", process_.pid}, {"birth", process_.birth}, {"services", services_}};
 }
 
+void OlderLender::note_last_status(const Json& status) {
+  for (const Json& service : status.at("services")) {
+    const auto own = services_.find(service.value("address", ""));
+    if (own != services_.end())
+      (*own)["unvisited"] = service.value("sessions", 1) == 0 && status.value("joining", 1) == 0;
+  }
+}
+
 void OlderLender::take(const Json& news) const {
   const Json& command = news.at("command");
   const auto own = services_.find(news.value("address", ""));
   const bool ends_service =
       own != services_.end() &&
-      (command == "removed" ? own->value("sessions", 0) > 0 : supersedes(news, *own));
+      (command == "removed" ? !own->value("unvisited", false) : supersedes(news, *own));
   if ((!ends_service && command != "sleep") || !process_.alive()) return;
   log::info("stopping the replaced process {}, which cannot be told of a change", process_.pid);
   // A second signal ends a drain. Two of one kind could arrive as one.

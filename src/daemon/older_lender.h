@@ -17,6 +17,8 @@ class OlderLender {
   // For the terms of the next replacement.
   void name_in(Json& terms) const;
 
+  // Its status once it takes no more visitors. Until then any of its services may have some.
+  void note_last_status(const Json& status);
   // Takes a request that Predecessors would send.
   void take(const Json& news) const;
 

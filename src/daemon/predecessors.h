@@ -32,7 +32,7 @@ class Predecessors {
   void note_lender_left();
   // It waits for `take_place`.
   void tell(const Json& news);
-  const std::optional<OlderLender>& older() const { return older_; }
+  std::optional<OlderLender>& older() { return older_; }
 
  private:
   struct Contact {

@@ -100,6 +100,7 @@ Replacement::Replacement(SystemLoop& loop, Host& host, Loan& loan)
     : loop_(loop),
       host_(host),
       lender_(loop.adopt(loan.lender.release())),
+      lender_is_older_(!loan.terms.contains("host-id")),
       watchdog_(std::move(loan.watchdog)) {
   for (const Json& service : loan.terms.at("services"))
     before_.emplace(service.at("address"), service);
@@ -125,6 +126,7 @@ Replacement::Replacement(SystemLoop& loop, Host& host, Loan& loan)
   }
   lender_.on_answer = [this](const Json& answer) {
     if (answer.contains("leaving")) note_lender_left();
+    if (answer.contains("services")) on_last_status(answer);
   };
   lender_.on_ended = [this] { note_lender_left(); };
   next_look_.start(0s, [this] { look(); });
@@ -159,6 +161,7 @@ void Replacement::look() {
   }
   if (!watchdog_ && (behind == 0 || began >= deadline_)) {
     lender_.send({{"command", "leave"}});
+    if (lender_is_older_) lender_.send({{"command", "status"}});
     return on_dismissed();
   }
   if (behind == 0) {

@@ -55,6 +55,8 @@ class Replacement {
   Callback<> on_dismissed;
   // After the first: the lender has heard of it, or has died. A frozen one may never do either.
   Callback<> on_lender_left;
+  // After that, from a lender of 0.4.0.
+  Callback<const Json&> on_last_status;
 
  private:
   void tick();
@@ -66,6 +68,7 @@ class Replacement {
   SystemLoop& loop_;
   Host& host_;
   LenderLink lender_;
+  const bool lender_is_older_;
   bool lender_left_ = false;
   // Null once this host has taken the lender's place.
   std::unique_ptr<Watchdog> watchdog_;

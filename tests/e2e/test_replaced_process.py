@@ -165,7 +165,7 @@ print(flush=True)
 def answer(asker, **fields):
     asker.sendall(json.dumps(fields).encode() + b"\\n")
 def asked(asker, command):
-    assert json.loads(asker.recv(999))["command"] == command
+    assert json.loads(asker.makefile("rb", 0).readline())["command"] == command
     return asker
 borrower = asked(control.accept()[0], "replace")
 socket.send_fds(borrower, [bytes(1)], [lock])
@@ -173,30 +173,35 @@ borrower.sendall(bytes(1))
 answer(borrower, services=[service], added=[], metrics="", **{"take-over": False})
 answer(asked(control.accept()[0], "status"), services=[service | {"generation": 0, "sessions": 0}])
 answer(asked(borrower, "leave"), leaving=True)
+late = int(sys.argv[3] == "removal")
+answer(asked(borrower, "status"), services=[service | {"sessions": late}], joining=0)
 os.close(lock)
 print(flush=True)
 signal.pause()
 """
 
 
-@pytest.mark.parametrize("change", ["private", "keys"])
+@pytest.mark.parametrize("change", ["private", "keys", "removal"])
 def test_a_process_that_takes_no_news_is_stopped_for_a_change(lab, network, client, change):
     club = Club(lab, network, client)
     club.stream.close()
     club.first.stop()
-    words = [sys.executable, "-c", OLDER_LENDER, club.first.state, club.address]
+    words = [sys.executable, "-c", OLDER_LENDER, club.first.state, club.address, change]
     older = lab.enter_context(running(*words, stdout=subprocess.PIPE))
     older.stdout.readline()
     second = club.site.replace(club.first, "a", *club.flags)
     older.stdout.readline()
     club.replace()
-    # It has no session that a removal would have to end.
-    club.config.write_text("")
-    run("reload", "--state", club.host.state)
-    club.admit("any-key")
-    run("reload", "--state", club.host.state)
+    # A removal has to end only a session, and in the last case one began during the replacement.
+    if change != "removal":
+        club.config.write_text("")
+        run("reload", "--state", club.host.state)
+        club.admit("any-key")
+        run("reload", "--state", club.host.state)
     assert second.wait() == 0 and older.poll() is None
-    if change == "keys":
+    if change == "removal":
+        club.config.write_text("")
+    elif change == "keys":
         run("service", "retire", "club", "--state", club.host.state)
     else:
         club.admit("private")
