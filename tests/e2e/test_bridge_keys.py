@@ -3,7 +3,7 @@
 import shutil
 
 import pytest
-from harness import eventually, run
+from harness import eventually, known_issue, promised, run
 
 
 @pytest.fixture
@@ -48,6 +48,16 @@ def test_a_bridge_restored_without_a_key_does_not_start_with_another_line(lab, b
         assert "restore all of" in run(*bridge.command[1:], status=1, timeout=60).stderr
     shutil.move(backup, bridge.state / "keys" / lost)
     assert line_after_restart(bridge) == bridge.line
+
+
+@known_issue
+def test_a_bridge_restored_from_release_040_without_a_key_takes_no_other_line(bridge):
+    keep_only_keys(bridge.state)
+    for lost in ("line", "transport/obfs4_state.json"):
+        (bridge.state / "keys" / lost).unlink()
+    line = line_after_restart(bridge)
+    with promised():
+        assert line == bridge.line
 
 
 def test_a_bridge_that_is_given_another_port_says_that_its_line_has_changed(lab, bridge):

@@ -95,6 +95,22 @@ TEST_P(StolenKeysInShortPeriods, AVisitorWhoHasMetLaterKeysNeverGoesBack) {
 }
 
 // A known issue: the promise is expected to fail.
+TEST_P(StolenKeysInShortPeriods, KeysFromAnOldLedgerCanShutOutAReturningVisitor) {
+  kill(thief);
+  start(owner, {{.number = 2}});
+  run_for(30s);
+  visit(0);
+  kill(owner);
+  run_for(6min);
+  take_back();
+  run_for(5s);
+  visit(1);
+  ASSERT_EQ(at_owner.bytes, 2U);
+  visit(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(at_owner.bytes, 3U), "at_owner");
+}
+
+// A known issue: the promise is expected to fail.
 TEST_P(StolenKeysInShortPeriods, ANewVisitorCanReachTheThiefWhileTheOwnerIsDown) {
   take_back();
   kill(owner);
@@ -167,6 +183,15 @@ TEST_P(LongDrain, KeepsItsStreamsBesideAnother) {
   drain(owner);
   run_for(8min);
   EXPECT_EQ(at_client.open, 2);
+}
+
+// A known issue: the promise is expected to fail. A host of 0.4.0 publishes nothing as it drains.
+TEST_P(LongDrain, CanLoseItsStreamsIfItStopsPublishingAsRelease040Does) {
+  thief.node.sabotage.spoils_descriptors = true;
+  run_for(1min);
+  ASSERT_EQ(at_client.open, 1);
+  run_for(7min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(at_client.open, 1), "at_client");
 }
 
 struct KeysThatRunOut : StolenKeys {
