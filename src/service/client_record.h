@@ -138,8 +138,6 @@ class ClientRecord {
 
   // Whether this version would outlast the process, as far as its service stores anything.
   std::function<bool()> is_stored = [] { return true; };
-  // Whether that is this host, on any of its loops.
-  std::function<bool(std::uint32_t)> is_own_host = [](std::uint32_t /*host*/) { return false; };
 
  private:
   ClientKeys listed() const;

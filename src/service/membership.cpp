@@ -220,6 +220,9 @@ wire::Knock Membership::knock_for(const Instance& entry) const {
                     .revocations = revocations().page(0),
                     .clients = clients_mark_};
   knock.extensions.set(revocations().digest());
+  // With more points, a knock may have no room for them.
+  if (record_->mode() == ClientRecord::Mode::kListed && self_.points.size() <= kSmallPrivatePoints)
+    knock.extensions.set(wire::FurtherLoops{further_loops()});
   return knock;
 }
 
@@ -257,6 +260,8 @@ void Membership::take(const wire::Knock& knock) {
     Sibling& sibling = siblings_.at(entry.id);
     note_alive(sibling);
     sibling.unpublished |= is_news;
+    if (const auto loops = knock.extensions.get<wire::FurtherLoops>())
+      sibling.further_loops = loops->hosts;
     if (entry.version == sibling.version) {
       sibling.serving = knock.serving;
       sibling.publishing = knock.publishing;

@@ -52,6 +52,8 @@ class Membership {
     Edition stored = 0;
     // Of the revocations, for the next knock.
     std::size_t page = 0;
+    // As its knocks name them.
+    Hosts further_loops;
   };
 
   Membership(const InstanceId& id, const ServiceConfig& config,
@@ -151,6 +153,8 @@ class Membership {
   [[nodiscard]] bool take_change();
 
   std::function<bool(const InstanceId&)> is_own_loop = [](const InstanceId&) { return false; };
+  // By InstanceId::host, each further loop that this host has or may once have had.
+  std::function<Hosts()> further_loops = [] { return Hosts(); };
 
  private:
   using Held = wire::RevocationsHeld::State;
@@ -170,6 +174,7 @@ class Membership {
   bool note_revocations_held(Sibling& sibling, Edition edition, const wire::KnockAnswer& answer);
   Unconfirmed unconfirmed_since(Edition edition) const;
   void note_host(const InstanceId& id);
+  std::set<std::uint32_t> loops_spoken_for(Edition edition) const;
   void review_readers();
   void review_fitness();
   void note_alive(Sibling& sibling);

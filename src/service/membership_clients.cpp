@@ -94,6 +94,19 @@ bool Membership::note_revocations_held(Sibling& sibling, Edition edition,
   return true;
 }
 
+// The further loops of this host, and of those that have stored that edition. One that has ended
+// can return only with its host's disk. None is struck from the record, since a thief could name an
+// honest host, and its word must end with its keys.
+std::set<std::uint32_t> Membership::loops_spoken_for(Edition edition) const {
+  const Hosts own = further_loops();
+  std::set<std::uint32_t> loops(own.begin(), own.end());
+  for (const auto& [id, sibling] : siblings_) {
+    if (sibling.stored >= edition)
+      loops.insert(sibling.further_loops.begin(), sibling.further_loops.end());
+  }
+  return loops;
+}
+
 // A run that has lent its folder stores nothing, so one run's disk stands for its host.
 Membership::Unconfirmed Membership::unconfirmed_since(Edition edition) const {
   std::set<std::uint32_t> hosts(record_->hosts().begin(), record_->hosts().end());
@@ -101,17 +114,19 @@ Membership::Unconfirmed Membership::unconfirmed_since(Edition edition) const {
   for (const auto& [id, sibling] : siblings_) {
     if (sibling.stored >= edition) stored.insert(id.host);
   }
+  const std::set<std::uint32_t> loops = loops_spoken_for(edition);
   Unconfirmed missing;
   for (const auto& [id, sibling] : siblings_) {
     if (record_->is_given_up(id)) continue;
-    const bool is_own = record_->is_own_host(id.host);
+    const bool is_loop = loops.contains(id.host);
     // A loop that has ended. A twin of the first one may be a clone on another machine.
-    if (is_own && id.host != self_.id.host && sibling.liveness == Liveness::kSilent) continue;
-    if (sibling.holds < edition || !(is_own || stored.contains(id.host)))
+    if (is_loop && sibling.liveness == Liveness::kSilent) continue;
+    if (sibling.holds < edition || !(is_loop || stored.contains(id.host)))
       missing.instances.push_back(id);
     hosts.erase(id.host);
   }
-  std::erase_if(hosts, record_->is_own_host);
+  hosts.erase(self_.id.host);
+  for (const std::uint32_t loop : loops) hosts.erase(loop);
   missing.hosts.assign(hosts.begin(), hosts.end());
   return missing;
 }
@@ -121,11 +136,12 @@ Hosts Membership::forget_silent_hosts() {
     if (sibling.liveness == Liveness::kSilent) record_->set_given_up(id, true);
   }
   Hosts silent = record_->hosts();
+  for (const std::uint32_t loop : further_loops()) std::erase(silent, loop);
   std::erase_if(silent, [this](std::uint32_t host) {
     const auto may_live = [&](const auto& held) {
       return held.first.host == host && !record_->is_given_up(held.first);
     };
-    return record_->is_own_host(host) || std::ranges::any_of(siblings_, may_live);
+    return host == self_.id.host || std::ranges::any_of(siblings_, may_live);
   });
   for (const std::uint32_t host : silent) record_->forget_host(host);
   return silent;

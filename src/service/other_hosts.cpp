@@ -18,12 +18,11 @@ std::uint32_t instance_host(const Secret& host_id, const ServiceKey& service) {
 
 Secret next_loop(const Secret& host_id) { return derive(host_id, "next loop", {}); }
 
-bool is_own_host(const Secret& host_id, const ServiceKey& service, std::uint32_t host) {
-  Secret id = host_id;
-  for (std::size_t loop = 0; loop < kMostLoops; ++loop, id = next_loop(id)) {
-    if (instance_host(id, service) == host) return true;
-  }
-  return false;
+Hosts further_loops(const Secret& host_id, const ServiceKey& service) {
+  Hosts hosts;
+  for (Secret id = next_loop(host_id); hosts.size() + 1 < kMostLoops; id = next_loop(id))
+    hosts.push_back(instance_host(id, service));
+  return hosts;
 }
 
 bool is_well_elsewhere(const ServiceKey& service, const Membership& membership,

@@ -11,8 +11,8 @@ std::uint32_t instance_host(const Secret& host_id, const ServiceKey& service);
 inline constexpr std::size_t kMostLoops = kMostInstances / 2;
 // The host id of the loop after the one that has this.
 Secret next_loop(const Secret& host_id);
-// Whether that is the `instance_host` of any loop that this host has, or may once have had.
-bool is_own_host(const Secret& host_id, const ServiceKey& service, std::uint32_t host);
+// The `instance_host` of each further loop that this host has, or may once have had.
+Hosts further_loops(const Secret& host_id, const ServiceKey& service);
 
 // Whether another host could take over. This one's other loops have its backends, and do not count.
 bool is_well_elsewhere(const ServiceKey& service, const Membership& membership,

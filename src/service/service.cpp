@@ -69,7 +69,7 @@ Service::Service(HostCommons& commons, const Identity& identity, const ServiceCo
   membership_.is_own_loop = std::bind_front(&LoopCommons::has_instance, &loops());
   admitted_ = membership_.readers();
   sessions_.set_clients(admitted_);
-  membership_.record().is_own_host = std::bind_front(is_own_host, commons.host_id, key());
+  membership_.further_loops = std::bind_front(further_loops, commons.host_id, key());
   siblings_.on_change = [this] { follow_membership(); };
   siblings_.on_found = [this](const Fetched& found) {
     note_publisher(found.contents());

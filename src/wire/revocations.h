@@ -14,6 +14,14 @@ struct RevocationsDigest {
   bool operator==(const RevocationsDigest&) const = default;
 };
 
+// In a private service's Knock: the InstanceId::host of each further loop that its sender could
+// have. They have no disk of their own.
+struct FurtherLoops {
+  static constexpr ExtensionTag kTag = may_ignore(2);
+  std::vector<std::uint32_t> hosts;
+  LH_FIELDS(hosts)
+};
+
 // In a KnockAnswer: whether its sender now has just those.
 struct RevocationsHeld {
   static constexpr ExtensionTag kTag = may_ignore(1);

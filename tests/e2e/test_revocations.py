@@ -389,19 +389,26 @@ def test_later_keys_that_reach_the_idle_host_first_change_no_role(site, pair):
     eventually(lambda: service_of(second)["standing_by"] and not service_of(first)["standing_by"])
 
 
-@known_issue
-def test_a_host_does_not_wait_for_loops_that_another_once_had(site, client):
+@pytest.mark.parametrize("end", ["stop", "kill"])
+def test_a_host_does_not_wait_for_loops_that_another_once_had(site, client, end):
     other = site.start("a", "--shared", "--loops=2")
     eventually(lambda: serving(other) == 2)
     host = site.start("b", "--shared", "--private")
     eventually(lambda: len(service_of(host)["instances"]) == 3)
-    other.stop()
+    getattr(other, end)()
     other.command = [word for word in other.command if word != "--loops=2"] + ["--private"]
     start_again(other)
-    change(host, "allow", "alice", key_of(site, client.state))
-    revoke = change(host, "revoke", "alice", status=None)
-    with promised():
-        assert revoke.returncode == 0
+
+    def allow_and_revoke(status=0):
+        change(host, "allow", "alice", key_of(site, client.state))
+        change(host, "revoke", "alice", status=status)
+
+    allow_and_revoke()
+    host.stop()
+    start_again(host)
+    allow_and_revoke()
+    other.stop()
+    allow_and_revoke(status=1)
 
 
 @pytest.mark.parametrize(

@@ -1,6 +1,9 @@
 #include <gtest/gtest-spi.h>
 
 #include "membership_fixture.h"
+#include "service/knock.h"
+#include "service/other_hosts.h"
+#include "wire/session.h"
 
 namespace lh::members {
 namespace {
@@ -207,6 +210,39 @@ TEST_F(MembershipTest, AHostThatIsLongGoneIsUnconfirmedUntilItIsForgotten) {
   EXPECT_EQ(first.unconfirmed().hosts, std::vector{gone.self().id.host});
   first.forget_silent_hosts();
   EXPECT_TRUE(first.unconfirmed().empty());
+}
+
+TEST_F(MembershipTest, AnEndedLoopIsUnconfirmedOnlyUntilItsHostHasConfirmed) {
+  Membership& own = start(kShared);
+  const Membership& loop = start(kShared, 8);
+  Membership& other = add(kShared, 7);
+  other.further_loops = [] { return Hosts{8}; };
+  settle();
+  silent = {&loop, &other};
+  watch(own, loop);
+  set_revoked(own, {{1}}, true, now);
+  EXPECT_EQ(own.unconfirmed().instances.size(), 2U);
+  silent = {&loop};
+  settle();
+  EXPECT_TRUE(own.unconfirmed().empty());
+  own.drop_expired(now + 1h);
+  EXPECT_TRUE(own.unconfirmed().empty());
+
+  // It may have been a thief, and the loop an honest host.
+  silent.insert(&other);
+  watch(own, other);
+  own.drop_expired(now + 1h);
+  EXPECT_EQ(own.unconfirmed().hosts, (Hosts{7, 8}));
+}
+
+TEST_F(MembershipTest, AFullKnockHasTheSizeOfAHello) {
+  Membership& host = start(kPlain);
+  host.further_loops = [] { return Hosts(kMostLoops - 1, UINT32_MAX); };
+  for (std::uint8_t client = 0; client < 200; ++client) set_revoked(host, {{client}}, true, now);
+  for (std::size_t points = 1; points <= kSmallPoints; ++points) {
+    host.set_points(std::vector<ListedPoint>(points));
+    EXPECT_EQ(seal_knock({}, {}, host.knock_for(Instance())).size(), wire::kHelloSize) << points;
+  }
 }
 
 TEST_F(MembershipTest, NoRevocationWaitsForTheDeadRunOfAHostThatWasOnceReplaced) {
