@@ -56,7 +56,7 @@ void Guests::adopt(const GuestFile& read) {
   ++adoptions_;
   if (settled()) return;
   std::erase_if(allowed_, [this](const auto& guest) {
-    return joining_.contains(guest.first) || leaving_.contains(guest.first);
+    return joining_.contains(guest.first) || unwritten_.contains(guest.first);
   });
   for (const auto& guest : before) {
     if (joining_.contains(guest.first)) allowed_.insert(guest);
@@ -72,6 +72,7 @@ void Guests::allow(const std::string& client, const DhPublic& key, const DiskDon
                                    held == key ? "that key" : "another key"));
     }
   }
+  if (settled()) unwritten_.clear();
   // Even one that is allowed already, since an edit may have deleted it from the file.
   joining_[client] = key;
   save([=, this](const auto& failure) {
@@ -90,19 +91,21 @@ void Guests::allow(const std::string& client, const DhPublic& key, const DiskDon
     if (failure) return give_up(client, *failure, done);
     allowed_.insert(joining_.extract(client));
     leaving_.erase(client);
+    unwritten_.erase(client);
     done(std::nullopt);
   });
 }
 
 void Guests::withdraw(const std::string& client) {
   joining_.erase(client);
-  if (joining_.empty() && leaving_.empty() && file_ && file_->abandon()) return;
+  if (joining_.empty() && unwritten_.empty() && file_ && file_->abandon()) return;
   save([](const auto& /*failure*/) {});
 }
 
 // The write that failed may still have put the client in the file.
 void Guests::give_up(const std::string& client, const std::string& why, const DiskDone& done) {
   leaving_[client] = joining_.extract(client).mapped();
+  unwritten_.insert(client);
   save([why, done](const auto& failure) {
     done(failure ? fmt::format("{}: {}; the client is not allowed now; {}", kUnknownOutcome, why,
                                kUnsaved)
@@ -122,18 +125,14 @@ std::optional<DhPublic> Guests::revoke(const std::string& client, const DiskDone
     if (const auto guest = list->extract(client)) leaving_[client] = guest.mapped();
   }
   if (!leaving_.contains(client)) return std::nullopt;
+  if (settled()) unwritten_.clear();
+  unwritten_.insert(client);
   save([=, this](const auto& failure) {
     if (failure) return done(fmt::format("revoked only in memory: {}; {}", *failure, kUnsaved));
-    left_.push_back(client);
-    forget_those_who_left();
+    leaving_.erase(client);
     done(std::nullopt);
   });
   return leaving_.at(client);
-}
-
-void Guests::forget_those_who_left() {
-  if (!settled()) return;
-  for (const std::string& client : std::exchange(left_, {})) leaving_.erase(client);
 }
 
 void Guests::save(const DiskDone& done) {
@@ -142,7 +141,6 @@ void Guests::save(const DiskDone& done) {
   const DiskDone saved = [this, done, before = adoptions_](const auto& failure) {
     if (was_left_alone(failure) && adoptions_ != before) return save(done);
     if (!failure) edit_.reset();
-    forget_those_who_left();
     done(failure);
   };
   file_->save(stored_form(wanted()), within(scheduler_, kLongestWrite, lifetime_.guard(saved)),

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "base/disk.h"
 #include "service/guest_list.h"
 
@@ -43,7 +45,6 @@ class Guests {
 
  private:
   void look_for_edit(const Path& file);
-  void forget_those_who_left();
   void save(const DiskDone& done);
   void withdraw(const std::string& client);
   void give_up(const std::string& client, const std::string& why, const DiskDone& done);
@@ -54,8 +55,8 @@ class Guests {
   GuestList joining_;
   // Shut out, but nobody has yet been told that the file agrees.
   GuestList leaving_;
-  // Those of them that wait only for later writes to end.
-  std::vector<std::string> left_;
+  // Shut out since the file last agreed, so a line for one of them is older than that.
+  std::set<std::string> unwritten_;
   // The last edit that was read, until a write has replaced it.
   std::optional<GuestList> edit_;
   std::uint64_t adoptions_ = 0;

@@ -153,6 +153,20 @@ def test_no_command_replaces_an_edit_that_a_reload_would_refuse(lab, network, cl
     eventually(lambda: private.host.status()["healthy"])
 
 
+@pytest.mark.parametrize("verb", ["allow", "revoke"])
+def test_a_command_that_once_failed_undoes_no_later_edit(lab, network, client, verb):
+    private = Private(lab, network, client)
+    alice, bob = (key_for(lab, private) for _ in range(2))
+    if verb == "revoke":
+        private.allow()
+    with private.full_disk():
+        getattr(private, verb)(status=1)
+    eventually(lambda: private.host.status()["healthy"])
+    private.file.write_text(f'alice = "{alice}"\n')
+    private.command("service", "allow", "default", "bob", bob)
+    assert service(private.host)["clients"] == ["alice", "bob"]
+
+
 def test_requests_are_answered_when_their_service_is_removed(lab, network, client):
     valve = Valve(lab)
     private = Private(lab, network, client, added=True, flags=valve.flags)

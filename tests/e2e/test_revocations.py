@@ -333,7 +333,8 @@ def test_another_hosts_revocation_replaces_no_edit_that_kept_its_checksum(lab, s
     first.stop()
     assert file.read_text() == edit
     file.write_text("".join(rest))
-    start_again(first)
+    first.start()
+    eventually(lambda: first.status().get("services"))
     eventually(lambda: [service_of(host)["clients"] for host in pair] == [["carol"]] * 2)
 
 
