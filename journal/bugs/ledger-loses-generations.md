@@ -10,6 +10,9 @@
 
 **Rejected.** `--supersede` cannot leap too: only 30 generations can be alive at once. Its host says `superseded` if the ledger was old.
 
+**Left.** It says so only if the later keys still have a descriptor. Otherwise it serves, and visitors who remember the higher generation refuse it. They must, since its keys look just like stolen ones.
+`StolenKeysInShortPeriods.KeysFromAnOldLedgerCanShutOutAReturningVisitor` is expected to fail.
+
 **No bug.** `SERVICE.serial` is in no backup, but a list's serial is never below the clock, so it only matters if that is set back. Followers then refuse the list as older. `NAME.listed` is outside `keys/` on purpose: another host would take each difference for the operator's word.
 
 **Test.** `test_signers_that_run_at_once_lose_no_generation`, `Signing.ARetirementFromAnOldLedgerOutranksKeysThatWereSignedSince`.
