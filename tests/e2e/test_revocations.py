@@ -176,6 +176,36 @@ def test_a_restart_hands_over_the_clients_that_a_service_with_a_given_key_has_no
     assert "clients" not in service_of(successor)
 
 
+def test_a_service_that_is_added_again_admits_its_clients(lab, network, client):
+    host, ports = empty_host(lab, network), {"80": Origin(lab, "a").backend.target}
+    add = {"name": "default", "ports": ports, "private": True, "key": os.urandom(32).hex()}
+    control = Control(host)
+    address = control.ask(command="add", **add)["address"]
+    key = run("client", "key", address, "--state", client.state).stdout.strip()
+    change(host, "allow", "alice", key)
+    change(host, "revoke", "alice")
+    change(host, "remove")
+    assert control.ask(command="add", clients=[key], **add)["address"] == address
+    eventually(lambda: visit(client, address).by == "a")
+
+
+def test_a_restart_that_fails_revokes_nobody(lab, network, site, client):
+    config, table = lab.folder("config") / "host.toml", '[[service]]\nname = "default"\n'
+    target, key = Origin(lab, "a").backend.target, key_of(site, client.state)
+    good = f'{table}private = true\nports.80 = "{target}"\nclients = ["{key}"]\n'
+    config.write_text(good)
+    state = lab.folder("state")
+    (state / "keys").mkdir()
+    shutil.copy(site.supersede(), state / "keys")
+    host = lab.host(network, {}, "--config", config, state=state)
+    assert host.address == site.address
+    config.write_text(f'{table}private = true\nports.80 = "127.0.0.1:{lab.port()}"\n')
+    run("restart", "--state", state, status=1)
+    config.write_text(good)
+    run("reload", "--state", state)
+    eventually(lambda: visit(client, site.address).by == "a")
+
+
 @pytest.fixture
 def stopped(site, client):
     """A private service's only host, which has allowed that client."""
