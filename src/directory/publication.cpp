@@ -138,7 +138,7 @@ void Publication::step() {
   const bool waiting = std::ranges::any_of(holders_, &Holder::waiting);
   settled_ |= acknowledgement_ || !waiting || now >= started_ + kLongestFirstTry;
   if (!settled_) wake = std::min(wake, started_ + kLongestFirstTry);
-  if (under_way()) wake = std::min(wake, started_ + kUsualPublish);
+  if (is_landing()) wake = std::min(wake, started_ + kUsualPublish);
   if (settled_ && audit_at_ == Time::max()) {
     audit_at_ = now + context_.random.between(audit_gap(), 2 * audit_gap());
   }
@@ -360,6 +360,8 @@ void Publication::take(Holder& holder, Time asked, const std::optional<Bytes>& b
   const auto* declined = reply ? std::get_if<wire::Declined>(&*reply) : nullptr;
   const auto before = std::exchange(holder.holding, std::nullopt);
   if (holding != nullptr && holding->digest == digest_) holder.holding = *holding;
+  holder.has_moved_on =
+      before && holding != nullptr && holding->digest != Digest{} && !holder.holding;
   // Silence does not show that it lost anything, and its next answer names its process.
   if (context_.rings.view().has_fixes() ? reply && !holder.holding : !before) holder.lease = {};
   // A wait for the stem must not use the lease up, or every seat would have to confirm.
@@ -417,9 +419,17 @@ bool Publication::findable() const {
   return std::cmp_less(without, seating_.visit_quorum()) && std::ranges::any_of(holders_, holds);
 }
 
-bool Publication::under_way() const {
+bool Publication::is_landing() const {
   return !settled_ || (!acknowledgement_ && votes() >= seating_.write_quorum() &&
                        context_.scheduler.now() < started_ + kUsualPublish);
+}
+
+bool Publication::under_way() const {
+  const auto moved_on = std::ranges::count_if(holders_, [this](const Holder& one) {
+    return one.has_moved_on && seating_.has(one.id) && !context_.rings.is_down(one.id);
+  });
+  return is_landing() ||
+         (acknowledgement_ && !has_quorum() && votes() + moved_on >= seating_.quorum());
 }
 
 std::string Publication::trouble() const {

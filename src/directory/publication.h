@@ -67,7 +67,8 @@ class Publication {
   bool findable() const;
   // Whether its first try is over, one way or another.
   bool settled() const { return settled_; }
-  // Whether it only lacks time: for its first try, or for slow seats to confirm their answers.
+  // Whether it only lacks time: for its first try, for slow seats to confirm their answers, or for
+  // seats to show what they have taken in its place.
   bool under_way() const;
   // Empty while a quorum is known to hold it, and it is acknowledged.
   std::string trouble() const;
@@ -85,6 +86,8 @@ class Publication {
     Time again_at;
     // Its last answer, if that was that it holds the descriptor.
     std::optional<wire::Holding> holding;
+    // Its last answer was the first to name another descriptor.
+    bool has_moved_on = false;
     Lease lease;
     // The roster had it down when it last failed.
     bool was_down = false;
@@ -100,6 +103,7 @@ class Publication {
   void step_soon();
   void step();
   bool can_wait() const;
+  bool is_landing() const;
   void follow_roster();
   Time offer_to_seats();
   Time rest_after_return(Holder& holder);

@@ -141,6 +141,22 @@ TEST(Publisher, ARoundOfAuditsAsksEverySeatOnce) {
   EXPECT_TRUE(std::ranges::is_permutation(asked, scene.seats()));
 }
 
+TEST(Publisher, AnAuditThatMeetsAnotherHostsRevisionIsNoLostQuorum) {
+  Scene scene;
+  scene.published();
+  scene.publish(scene.other_host);
+  scene.run(3s);
+  scene.rivals_suffice = true;
+  scene.publisher()->audit_one();
+  for (int step = 0; step < 3000; ++step) {
+    scene.run(1ms);
+    const auto status = scene.publisher()->status();
+    ASSERT_TRUE(status.trouble.empty() || status.under_way) << status.trouble;
+  }
+  EXPECT_EQ(scene.publisher()->status().revision,
+            scene.publisher(scene.other_host)->status().revision);
+}
+
 TEST(Publisher, AsksNoSpareWhetherThereIsARivalWhileTheSeatsWork) {
   Scene scene;
   const auto seats = scene.seats();
