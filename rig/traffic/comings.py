@@ -10,7 +10,6 @@ import time
 from collections import deque
 from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager, suppress
-from functools import partial
 
 from ..process import Process
 from ..scenario import Traffic
@@ -18,7 +17,7 @@ from ..software import Lanternhouse
 from ..station import Station
 from .backends import open_backend, open_backends
 from .directory import keep_publishing
-from .services import GUESTS, LIFE, RELOAD_GAP, mortals, reloaded
+from .services import LIFE, RELOAD_GAP, guests, mortals, reloaded
 from .visitor import Visitor
 
 RELOADED_KEPT = 3
@@ -31,7 +30,11 @@ def start(station: Station, traffic: Traffic) -> None:
     if traffic.kind == "mortals" and station.machine in machines:
         station.spawn(_breed(station, traffic, machines.index(station.machine)))
     elif traffic.kind == "guests" and station.machine == machines[0]:
-        work = partial(_entertain, station, traffic)
+        services = guests()
+
+        async def work(_due: float) -> None:
+            await _entertain(station, traffic, next(services))
+
         station.spawn(station.at_rate(traffic.rate, traffic, work))
     elif traffic.kind == "reloads":
         host = plan.host_of(plan.first_targets(traffic, 1)[0])
@@ -78,9 +81,8 @@ async def _breed(station: Station, traffic: Traffic, place: int) -> None:
         at_s += LIFE
 
 
-async def _entertain(station: Station, traffic: Traffic, due: float) -> None:
+async def _entertain(station: Station, traffic: Traffic, service: int) -> None:
     """A new host and a new client meet the lasting ones, and are killed without a word."""
-    service = GUESTS + int(10 * due) % 900_000
     lasting = list(itertools.chain(*station.run.plan.targets(traffic, daemons=True)))
     caller = Visitor(station, f"caller-{service}")
     caller.process.start()

@@ -1,7 +1,10 @@
 """The numbers of services that come and go. They follow from the clock, so any machine knows."""
 
+import itertools
 import math
 import random
+import time
+from collections.abc import Iterator
 
 from ..run import Run
 from ..scenario import Traffic
@@ -33,3 +36,8 @@ def recent_mortal(run: Run) -> int:
 def reloaded(run: Run) -> int:
     """The one that was added a turn ago, which has another turn to live."""
     return RELOADED + math.floor(run.now() / RELOAD_GAP) - 1 - FIRST_TURN
+
+
+def guests() -> Iterator[int]:
+    """Counted, since two may come at once. A machine that restarts begins past those it used."""
+    return itertools.count(GUESTS + int(10 * time.time()) % 900_000)
