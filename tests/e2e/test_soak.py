@@ -1,9 +1,13 @@
-"""The soak's judge can fail, in each of its ways."""
+"""The soak's judge can fail, in each of its ways, and its guests do not collide."""
+
+import asyncio
+from unittest.mock import AsyncMock, MagicMock
 
 import pytest
 
 from rig.checks.levels import levels_off
 from rig.checks.timeline import Timeline
+from rig.traffic import comings
 
 SAMPLES = 60
 
@@ -43,3 +47,23 @@ def test_the_judge(case):
 
 def test_too_few_samples_test_nothing():
     assert not levels_off(Timeline(soak(samples=11))).cases
+
+
+def test_guests_that_are_due_at_once_have_names_of_their_own(monkeypatch):
+    station, names = MagicMock(visitors=[], spawn=asyncio.run), set()
+    station.run.plan.of_group.return_value = [station.machine]
+    station.run.plan.targets.return_value = [[0]]
+
+    async def twice_at_once(_rate, _traffic, work):
+        await asyncio.gather(work(5.0), work(5.0))
+
+    def visitor(_station, name):
+        names.add(name)
+        return MagicMock(process=MagicMock(ready=AsyncMock()), visit=AsyncMock())
+
+    station.at_rate = twice_at_once
+    monkeypatch.setattr(comings, "Visitor", visitor)
+    monkeypatch.setattr(comings, "mortal_host", MagicMock())
+    monkeypatch.setattr(comings, "discard", MagicMock())
+    comings.start(station, MagicMock(kind="guests"))
+    assert len(names) == 2
