@@ -154,6 +154,7 @@ Authority::Parts::Parts(Loop& loop, const Options& options)
                  .fallbacks = options.network.fallbacks}),
       subscription_(view_.subscribe([this] { roster_changed(); })) {
   view_.keep_archive(state_ / "history");
+  links_.heed_departures([this](const NodeId& node) { return view_->lists(node); });
   links_.sort_callers({.is_listed = [this](const NodeId& node) { return view_->lists(node); },
                        .may_be_pinned = [] { return false; }});
   census_.on_change = [this] { council_.reconsider(); };

@@ -151,6 +151,8 @@ class Link final : public Flight::Member, public std::enable_shared_from_this<Li
   // it counts against.
   bool in_line_ = false;
   bool to_relay_ = false;
+  // The roster has had its peer. A bridge is never in it, and keeps its links.
+  bool was_listed_ = false;
   std::uint64_t number_ = 0;
   std::optional<std::pair<std::size_t, std::size_t>> origin_;
   // The last of Links' turns for bulk that it had.

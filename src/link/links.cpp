@@ -342,7 +342,10 @@ void Links::tidy() {
   std::erase_if(dialled_, [](const auto& link) { return link.expired(); });
   std::vector<std::shared_ptr<Link>> strangers;
   for (const auto& [key, link] : links_) {
-    if (!link->peer() && link->unused() && now - link->last_heard() > kUnusedLife) {
+    const bool listed = link->peer() && in_roster_ && in_roster_(*link->peer());
+    if (listed) link->was_listed_ = true;
+    const bool stranger = !link->peer() || (link->was_listed_ && !listed);
+    if (stranger && link->unused() && now - link->last_heard() > kUnusedLife) {
       strangers.push_back(link);
     }
   }

@@ -77,6 +77,11 @@ class Links {
   // A circuit towards a peer that the roster marks down fails at once, unless its link answers. It
   // is still dialled, within the ProbeBudget, since the mark may be wrong.
   void heed_marks(std::function<bool(const NodeId&)> is_down) { is_down_ = std::move(is_down); }
+  // An unused link to a node that has left the roster is closed, as a stranger's is. Nothing else
+  // would end one to a frozen process, since its kernel answers keep-alives.
+  void heed_departures(std::function<bool(const NodeId&)> in_roster) {
+    in_roster_ = std::move(in_roster);
+  }
   // The roster has just marked it down. Its link is pinged with the next cell that it carries. One
   // that has idle circuits becomes a suspect.
   void doubt(const NodeId& id);
@@ -253,6 +258,7 @@ class Links {
   Random random_;
   std::function<bool(const NodeId&)> is_relay_;
   std::function<bool(const NodeId&)> is_down_;
+  std::function<bool(const NodeId&)> in_roster_;
   Flight flight_{loop_};
   ProbeBudget probes_{loop_, [this] { return known_lag(); }};
 

@@ -48,7 +48,9 @@ BridgeRelay::BridgeRelay(Loop& loop, const Options& options)
       keys_(loop, link_key(key_)),
       switchboard_(loop, links_, id_, keys_, [this](const NodeId& id) { return listing_of(id); },
                    {.first_hop_only = true}),
-      endpoint_(links_.listen(*Endpoint::parse("127.0.0.1:0"))) {}
+      endpoint_(links_.listen(*Endpoint::parse("127.0.0.1:0"))) {
+  links_.heed_departures([this](const NodeId& id) { return roster_->lists(id); });
+}
 
 // Only a vanguard follows it, so nobody can have it show its address to another kind of relay.
 std::optional<Listing> BridgeRelay::listing_of(const NodeId& id) const {

@@ -79,6 +79,7 @@ Relay::Relay(Loop& loop, const Options& options)
     const RelayInfo* relay = roster_->find(id);
     return relay != nullptr && !relay->up();
   });
+  links_.heed_departures([this](const NodeId& id) { return roster_->lists(id); });
   links_.sort_callers({.is_listed = [this](const NodeId& id) { return roster_->lists(id); },
                        .may_be_pinned = [this] { return own_class() != RelayClass::kVisible; }});
   links_.on_broken = [this](const NodeId& id) { reconnect(id, kReconnections); };

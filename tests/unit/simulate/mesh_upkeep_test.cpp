@@ -1,12 +1,15 @@
 // What one relay sends when its neighbours are slow or gone, over the simulation's TCP.
 #include <gtest/gtest.h>
 
+#include <nlohmann/json.hpp>
 #include <set>
 
+#include "director.h"
 #include "link/conversation.h"
 #include "link/links.h"
 #include "machine/fabric.h"
 #include "machine/process.h"
+#include "running.h"
 
 namespace lh::sim {
 namespace {
@@ -113,6 +116,19 @@ TEST_F(MeshUpkeep, AnUnusedLinkIsNotLeftInTcpsBackOff) {
   EXPECT_EQ(hub_.links->link_count(), 19U);
 }
 
+TEST_F(MeshUpkeep, OnlyAnUnusedLinkToANodeThatHasLeftTheRosterIsClosed) {
+  // The first has left, and so has the second, which keeps a circuit. The fourth is as a bridge.
+  std::set<NodeId> roster{others_[0].peer.id, others_[1].peer.id, others_[2].peer.id};
+  hub_.links->heed_departures([&](const NodeId& id) { return roster.contains(id); });
+  for (const int i : {0, 2, 3}) others_[i].process.defer([this, i] { others_[i].talks.clear(); });
+  run_for(5min);
+  ASSERT_EQ(hub_.links->link_count(), 20U);
+  roster = {others_[2].peer.id};
+  run_for(5min);
+  EXPECT_EQ(hub_.links->link_count(), 19U);
+  EXPECT_FALSE(hub_.links->round_trip(others_[0].peer.id));
+}
+
 TEST_F(MeshUpkeep, AWrongMarkEndsNothing) {
   for (const MeshNode& other : others_) hub_.mark(other);
   run_for(1min);
@@ -141,6 +157,41 @@ TEST_F(MeshUpkeep, ANewLinkShowsTheQuietEndThatTheOldOneHasBroken) {
   hub_.process.defer([&] { hub_.links->probe_in_turn(quiet.peer, [](bool /*alive*/) {}); });
   run_for(1s);
   EXPECT_EQ(quiet.closed, 1);
+}
+
+constexpr std::string_view kNetwork = R"(
+duration_s = 1500
+warm_up_s = 30
+lead_in_s = 0
+period_s = 60
+machines = [{ name = "network", count = 16, authorities = 1, relays = 16 }]
+)";
+
+TEST(FrozenRelay, HoldsNoFileOfOthersOnceTheRosterHasDroppedIt) {
+  Cast cast(Scenario::parse(kNetwork, "network"), 1);
+  const Director director(cast, false);
+  Member& frozen = cast.members.back();
+  // The fewest in a while, since the authority's probes come and go.
+  const auto others_links = [&] {
+    int fewest = std::numeric_limits<int>::max();
+    for (int i = 0; i < 5; ++i) {
+      cast.fabric.run_until(cast.fabric.now() + 1s);
+      int links = 0;
+      for (const Member& member : cast.members) {
+        if (member.node.role != Role::kRelay || &member == &frozen) continue;
+        const Acting acting(member.node);
+        links += member.program->status().at("links").get<int>();
+      }
+      fewest = std::min(fewest, links);
+    }
+    return fewest;
+  };
+  cast.fabric.run_until(cast.zero + 5min);
+  frozen.process->freeze(true);
+  cast.fabric.run_until(cast.zero + 20min);
+  const int while_frozen = others_links();
+  kill(frozen);
+  EXPECT_EQ(others_links(), while_frozen);
 }
 
 }  // namespace
