@@ -164,7 +164,11 @@ duration_s = 1500
 warm_up_s = 30
 lead_in_s = 0
 period_s = 60
-machines = [{ name = "network", count = 16, authorities = 1, relays = 16 }]
+machines = [
+  { name = "ends", hosts = 1, services = 4, clients = 4 },
+  { name = "network", count = 16, authorities = 1, relays = 16 },
+]
+traffic = [{ kind = "visits", rate = 5, sizes = [100], until_s = 30 }]
 )";
 
 TEST(FrozenRelay, HoldsNoFileOfOthersOnceTheRosterHasDroppedIt) {
@@ -186,7 +190,12 @@ TEST(FrozenRelay, HoldsNoFileOfOthersOnceTheRosterHasDroppedIt) {
     }
     return fewest;
   };
-  cast.fabric.run_until(cast.zero + 5min);
+  cast.fabric.run_until(cast.zero + 30s);
+  // The visits have made links. One that is used again would be pinged, and so closed.
+  for (Member& member : cast.members) {
+    if (member.group == 0) kill(member);
+  }
+  cast.fabric.run_until(cast.zero + 80s);
   frozen.process->freeze(true);
   cast.fabric.run_until(cast.zero + 20min);
   const int while_frozen = others_links();
