@@ -67,11 +67,17 @@ void Directory::raise_label(const Seating& seating) {
 
 bool Directory::full() const { return shelf_.used() + kSmallDescriptor > shelf_.limit(); }
 
+// Here and below, a ring may have expired since the last review.
+std::size_t Directory::arc_count() const {
+  return std::ranges::count_if(
+      seats_, [this](const auto& arc) { return !context_.rings.expired(arc.first.ring.period); });
+}
+
 bool Directory::lagging() const {
   const Time now = context_.scheduler.now();
   return std::ranges::any_of(seats_, [&](const auto& arc) {
     const ArcSeat& seat = arc.second;
-    return !seat.sure() &&
+    return !seat.sure() && !context_.rings.expired(arc.first.ring.period) &&
            (seat.since() < context_.started + kUsualCatchUp || now > seat.since() + kUsualCatchUp);
   });
 }

@@ -35,7 +35,7 @@ class Directory {
   // Its own, or the last that its disk has while that refuses the new one. A disk that lacks the
   // one which a ring names looks as if it had been emptied. Nothing for a moment after a restart.
   std::optional<Incarnation> incarnation_to_list() const;
-  std::size_t arc_count() const { return seats_.size(); }
+  std::size_t arc_count() const;
   // Whether it is still catching up after its start, or has long been unsure of a new seat.
   bool lagging() const;
   // Whether it has reached its storage limit.

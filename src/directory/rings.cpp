@@ -44,7 +44,7 @@ std::vector<wire::ArcName> RosterRings::arcs_of(const NodeId& relay) const {
   std::vector<wire::ArcName> arcs;
   for (const RingPtr& ring : view()->rings()) {
     // A ring that is early by this node's time counts too: its founders must not miss it.
-    if (calendar().expiry(ring->period()) <= view().now()) continue;
+    if (expired(ring->period())) continue;
     for (const Arc arc : ring->arcs_of(relay)) arcs.push_back({{ring->period()}, arc});
   }
   return arcs;

@@ -61,6 +61,7 @@ class RosterRings {
   std::size_t k() const { return view()->parameters().k; }
   Calendar calendar() const { return view()->calendar(); }
 
+  bool expired(Period period) const { return calendar().expiry(period) <= view().now(); }
   // RosterView::in_season, or else the period that is supposed or the one before it.
   bool in_season(Period period) const {
     return view().in_season(period) || period == supposed_ || next(period) == supposed_;

@@ -79,6 +79,16 @@ TEST(Directory, JunkThatPaysItsTollCanKeepAServiceOut) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(holders, 5U), "holders");
 }
 
+TEST(Directory, ASeatWhoseRingHasJustExpiredIsNotCatchingUp) {
+  Scene scene;
+  const Directory& seat = *scene.directory(scene.seats()[0]);
+  scene.run_signed(scene.calendar().expiry(scene.period()) - scene.scheduler.wall() - 1s);
+  ASSERT_FALSE(seat.sure_arcs().empty());
+  scene.scheduler.stall(1s);  // A loop answers its sockets before it runs its timers.
+  EXPECT_FALSE(seat.lagging());
+  EXPECT_EQ(seat.arc_count(), seat.sure_arcs().size());
+}
+
 TEST(Directory, WhenFullDeclinesNewServicesButNotOldOnesOrCatchingUp) {
   Scene scene({.storage_limit = 2 * kSmallDescriptor});
   const auto seats = scene.seats();
