@@ -595,7 +595,10 @@ TEST_F(PublicRules, ASecondAddressIsListedOnlyOnceItAnswers) {
 }
 
 TEST_F(PublicRules, AGuardWithTwoAddressesKeepsItsRoleAtAnyBandwidth) {
+  // After that start, the next test's rule would keep the role too.
+  motions_ = {wire::SetParameter{kStartOfFixes, unset_value(kStartOfFixes)}};
   found_apart();
+  ASSERT_FALSE(has_started(roster().state(), Capability::kFixes1, roster().state().time));
   const NodeId id = roster().pick(random_, Purpose::kGuard)->id;
   wire::Description& guard = relays_.at(id);
   guard.addresses.push_back(Endpoint::parse("[2001:db8::1]:9").value_or(Endpoint()));
