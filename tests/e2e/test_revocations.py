@@ -275,6 +275,20 @@ def test_a_backup_of_an_edited_list_revokes_nobody(lab, site, client, pair):
         assert left == ["bob"]
 
 
+@known_issue
+def test_a_line_deleted_before_a_restored_hosts_first_start_revokes(site, client, pair):
+    first, second = pair
+    for host in pair:
+        change(host, "allow", "alice", key_of(site, client.state))
+    second.stop()
+    (second.state / "default.listed").unlink()
+    (second.state / "keys/default.clients").write_text("# Nobody\n")
+    second.start()
+    eventually(lambda: second.status().get("services") and service_of(second)["standing_by"])
+    with promised():
+        eventually(lambda: not service_of(first).get("clients"), seconds=5)
+
+
 def test_a_host_restored_from_its_keys_still_waits_for_its_standby(site, client, pair):
     first, second = pair
     change(first, "allow", "alice", key_of(site, client.state))

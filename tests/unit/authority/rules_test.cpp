@@ -9,6 +9,7 @@
 #include "authority/reports.h"
 #include "authority/status.h"
 #include "roster/classes.h"
+#include "roster/parameters.h"
 #include "support/manual_scheduler.h"
 #include "support/test_network.h"
 #include "wire/codec.h"
