@@ -8,4 +8,4 @@
 
 **Fix.** For a service that is given its key, each of its `clients` counts as [an `allow`](allow-undone-after-restart.md). A host that refuses a key of its setting is unhealthy.
 
-**Test.** `ClientModel.TheLastConfirmedWordForEachClientStands` checks both rules for the setting.
+**Test.** `ClientModel.TheLastConfirmedWordForEachClientStands` checks both rules for the setting. `test_a_service_that_is_added_again_admits_its_clients` fails with 0.4.0.

@@ -12,4 +12,4 @@
 
 **Cost.** A line that is put back no longer lifts a revocation at a reload. It never did at a start, and the file may be an old copy.
 
-**Test.** `ClientModel.TheLastConfirmedWordForEachClientStands`, which plays random actions on three hosts against a plain model.
+**Test.** `ClientModel.TheLastConfirmedWordForEachClientStands`, which plays random actions on three hosts against a plain model, and `test_a_reload_from_public_to_private_reads_the_revocations`.

@@ -8,4 +8,4 @@
 
 **Fix.** A replacement admits the clients of the stored record, and applies its own lists only once it has taken the host's place.
 
-**Test.** `ClientModel.TheLastConfirmedWordForEachClientStands`.
+**Test.** `ClientModel.TheLastConfirmedWordForEachClientStands`, and `test_a_restart_that_fails_revokes_nobody`, which fails with 0.4.0.

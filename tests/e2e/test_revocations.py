@@ -206,6 +206,25 @@ def test_a_restart_that_fails_revokes_nobody(lab, network, site, client):
     eventually(lambda: visit(client, site.address).by == "a")
 
 
+def test_a_reload_from_public_to_private_reads_the_revocations(lab, network, site, client):
+    old = site.start("a", "--private")
+    assert old.address
+    change(old, "allow", "alice", key_of(site, client.state))
+    listed = (old.state / "keys/default.clients").read_bytes()
+    change(old, "revoke", "alice")
+    old.stop()
+    config = lab.folder("config") / "host.toml"
+    table = f'[[service]]\nname = "default"\nports.80 = "{site.origins["a"].backend.target}"\n'
+    config.write_text(table)
+    host = lab.host(network, {}, "--config", config)
+    assert host.address
+    shutil.copy(old.state / "keys/default.revoked", host.state / "keys")
+    (host.state / "keys/default.clients").write_bytes(listed)
+    config.write_text(table + "private = true\n")
+    run("reload", "--state", host.state)
+    assert service_of(host)["private"] and "clients" not in service_of(host)
+
+
 @pytest.fixture
 def stopped(site, client):
     """A private service's only host, which has allowed that client."""
