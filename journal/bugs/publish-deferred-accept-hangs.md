@@ -1,11 +1,15 @@
-# A crowd stalls at a published server with `TCP_DEFER_ACCEPT`
+# In a crowd, a few visitors to a published server with `TCP_DEFER_ACCEPT` hung
 
-**Found by** a model tester. It is open, and 0.4.0 has it.
+**Found by** a model tester. 0.4.0 has it too.
 
-**How it shows.** With a backlog of 5 and 300 visitors at once, six confirmed connections had no answer in 70 s. With a backlog of 128 all were served, the slowest in 18 s.
+**How it showed.** With a backlog of 5 and 300 visitors at once, 6 had no answer in 70 s.
 
-**Cause.** Such a connection enters the backlog only with its first byte. So `run` [sees room](publish-overflows-backlog.md) and dials the whole crowd, and those that overflow wait for TCP to try again.
+**Cause.** A deferred connection enters the backlog only with its first bytes. By then `run` had filled it with later visitors, and
+kept it full, so the kernel dropped those bytes each time that TCP repeated them.
 
-**No fix was tried.** To count connections that have sent nothing would let a few silent visitors shut out all others.
+**Fix.** `run` keeps a place in the backlog for each deferred connection that has sent something. It keeps none for a silent one,
+or a few visitors could shut out all others.
 
-**Test.** `test_published_ports.py::test_a_crowd_does_not_overflow_a_published_server_that_defers_accepts`, which is expected to fail. It shows the overflow, and not the wait.
+**Cost.** While the backlog is nearly full, more questions to the kernel. Such a visitor still waits for TCP's next repeat.
+
+**Test.** `test_run.py::test_a_crowd_does_not_starve_a_visitor_whose_accept_was_deferred`.

@@ -1,13 +1,13 @@
-# `run --publish` missed a server that listened on `localhost`
+# `run --publish` never published a server that listened on `localhost`
 
-**Found by** a model tester. 0.4.0 has it.
+**Found by** a model tester. 0.4.0 has it too.
 
-**How it showed.** Node.js's `listen(3000, "localhost")` bound `::1`. The port outside stayed closed, nothing was logged, and visits were `refused`.
+**How it showed.** Node's `listen(3000, 'localhost')` took `::1`. The port outside stayed closed, and `run` said nothing.
 
-**Cause.** The C library gives `::1` first, and only IPv4 is published, since a visitor's address inside is one of IPv4.
+**Cause.** The `/etc/hosts` inside offered `::1` for `localhost`, but visitors come over IPv4.
 
-**Fix.** The program reads an `/etc/gai.conf` that puts IPv4 first. To take the name from `::1` would break programs that ask for that.
+**Fix.** `localhost` is only `127.0.0.1` there. A server that is told to listen on IPv6 alone is still not published, and `run` now
+says so. To dial `::1` would give every visitor the address that servers trust.
 
-**Left.** A machine with no such file has none to replace. There, and for a server that names `::1` itself, give `127.0.0.1`.
-
-**Test.** `test_published_ports.py::test_a_server_on_the_first_address_of_localhost_is_published`, which failed without the fix.
+**Tests.** `test_run.py::test_a_server_that_listens_on_localhost_is_published` and
+`test_run.py::test_run_says_why_a_server_with_only_ipv6_is_not_published`.

@@ -1,12 +1,17 @@
-# `run` exits 121 if two connections had one source port
+# `run` exited 121 for a success if two connections had one source port
 
-**Found by** a model tester. It is open, and 0.4.0 has it.
+**Found by** a model tester. 0.4.0 has it too.
 
-**How it shows.** A program made 400 connections to 20 ports, and closed each with part of its answer unread. The backend read all, and `run` exited 121 in six runs of six. A sure loss gives 121 too.
+**How it showed.** A program made 400 connections to 20 ports, and closed each with some of its answer unread. All were read, but
+`run` waited 5 s and exited 121. A sure loss on such a connection gave 121 too.
 
-**Cause.** The kernel reuses a source port for another destination. All are redirected to one listener, so the later one's port is translated.
-`ProgramPipe` knows only the translated port, and the kernel's notice of the close names the real one.
+**Cause.** The kernel uses one source port for several destinations. All are redirected to one listener, so the later ones get
+another port on the way. `run` looked for the program's socket, and for the notice of its close, under that other port.
 
-**No fix was tried.** The real port is in the kernel's table of tracked connections, which `run` does not read. A connection's mark could carry it, but holds its user.
+**Fix.** `run` asks the kernel's connection tracker for the program's own port. A close with `SO_LINGER` 0 wipes the destination port
+from its notice, which now goes to a connection that is closed and has had none.
 
-**Test.** `test_run_losses.py::test_run_succeeds_though_two_connections_had_one_source_port`, which is expected to fail.
+**Cost.** One more question to the kernel for each connection. A kernel without `nf_conntrack_netlink` does not answer it, and the
+false doubt remains there.
+
+**Test.** `test_run_losses.py::test_run_tells_apart_connections_from_one_source_port`.

@@ -39,8 +39,10 @@ int open_diagnostics();
 // Asks a NETLINK_SOCK_DIAG socket, which it leaves open, whether a connection to that address would
 // be taken.
 bool is_listening(int diagnostics, const Endpoint& address);
-// Whether that listener has all the connections waiting that it allows.
-bool is_backlog_full(int diagnostics, const Endpoint& address);
+// How many more connections that listener allows to wait. Nothing if there is none.
+std::optional<std::size_t> backlog_room(int diagnostics, const Endpoint& address);
+// Whether the listener at `local` has answered that caller, and not yet put it in its backlog.
+bool is_half_open(int diagnostics, const Endpoint& local, const Endpoint& remote);
 // The user who holds this machine's TCP socket at `local` that is connected to `remote`.
 std::optional<UserId> user_at(const Endpoint& local, const Endpoint& remote);
 

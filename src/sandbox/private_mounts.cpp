@@ -47,7 +47,8 @@ std::map<Path, std::string> substitutes() {
       // A server may listen on the first address of localhost, and only IPv4 is published.
       {"/etc/gai.conf", "precedence ::ffff:0:0/96 100\n"},
       {"/etc/hostname", fmt::format("{}\n", kHostName)},
-      {"/etc/hosts", "127.0.0.1 localhost\n::1 localhost ip6-localhost ip6-loopback\n"},
+      // A server that took ::1 for localhost could not be published.
+      {"/etc/hosts", "127.0.0.1 localhost\n::1 ip6-localhost ip6-loopback\n"},
       {"/etc/nsswitch.conf", name_sources()},
       // A name can wait a minute for its list.
       {"/etc/resolv.conf", "nameserver 127.0.0.1\noptions timeout:30 attempts:5\n"}};

@@ -1,8 +1,12 @@
 #include "sandbox/program_streams.h"
 
+#include <linux/netlink.h>
+#include <sys/socket.h>
+
 #include "base/error.h"
 #include "runtime/system_socket.h"
 #include "sandbox/furnishing.h"
+#include "sandbox/redirection.h"
 #include "session/fate.h"
 #include "session/stream_states.h"
 
@@ -95,7 +99,7 @@ class ProgramStreams::ProgramPipe final : public Pipe {
  public:
   ProgramPipe(ProgramStreams& streams, std::unique_ptr<Socket> socket, const Endpoint& meant)
       : streams_(streams),
-        caller_(caller_of(*socket)),
+        caller_(original_caller(streams.tracker_.get(), *socket)),
         meant_(meant),
         socket_(pipe_of(std::move(socket))),
         alert_hold_(streams.loop_),
@@ -198,6 +202,7 @@ class ProgramStreams::ProgramPipe final : public Pipe {
     return end_is_missing ? doubt(kUnconfirmedEnd) : Verdict{};
   }
 
+  bool is_owed_notice() const { return !written_ && !is_open(); }
   void take_notice(const ClosedSocket& closed) {
     is_aborted_ = closed.is_wiped();
     written_ = is_aborted_ ? 0 : closed.written;
@@ -337,7 +342,9 @@ class ProgramStreams::ProgramPipe final : public Pipe {
 };
 
 ProgramStreams::ProgramStreams(SystemLoop& loop, const Enclosure& enclosure)
-    : loop_(loop), diagnostics_(enclosure.open_diagnostics()) {
+    : loop_(loop),
+      diagnostics_(enclosure.open_diagnostics()),
+      tracker_(enclosure.open_socket(AF_NETLINK, SOCK_DGRAM, NETLINK_NETFILTER)) {
   for (std::uint32_t part = 0, parts = 1; part < parts; ++part) {
     auto notices = CloseNotices::open(loop, enclosure.open_diagnostics());
     if (!notices) {
@@ -399,10 +406,13 @@ void ProgramStreams::take_notice(const ClosedSocket& closed) {
   Key key{closed.own_port, closed.peer_address, closed.peer_port};
   const auto first = pipes_.lower_bound(key);
   if (given_up) std::get<2>(key) = UINT16_MAX;
-  const auto last = pipes_.upper_bound(key);
-  // An older one with that key has had its own notice.
-  if (first == last || !closed.written) return;
-  std::prev(last)->second->take_notice(closed);
+  if (!closed.written) return;
+  // An older one with that key has had its own notice. A wiped notice does not say which of the
+  // service's ports it is about.
+  for (auto place = pipes_.upper_bound(key); place != first;) {
+    ProgramPipe& pipe = *(--place)->second;
+    if (!given_up || pipe.is_owed_notice()) return pipe.take_notice(closed);
+  }
 }
 
 }  // namespace lh

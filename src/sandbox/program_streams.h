@@ -50,6 +50,7 @@ class ProgramStreams {
 
   SystemLoop& loop_;
   FileDescriptor diagnostics_;
+  FileDescriptor tracker_;
   std::vector<std::unique_ptr<CloseNotices>> notices_;
   std::multimap<Key, ProgramPipe*> pipes_;
   // The last few that met a service's end.

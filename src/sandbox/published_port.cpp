@@ -14,6 +14,8 @@ namespace {
 
 constexpr Duration kLookEvery = 100ms;
 constexpr Duration kLookForRoomEvery = 5ms;
+// A server may open its two listeners one after the other.
+constexpr Duration kPatienceForIpv4 = 10 * kLookEvery;
 // Or any visitor could keep a server that has ended from being started again.
 constexpr Duration kLongestStall = 60s;
 // For the kernel to give up all that the program left in a socket.
@@ -29,6 +31,7 @@ struct PublishedPort::Visit {
   Endpoint source;
   std::unique_ptr<Socket> dialling;
   std::optional<Pump> pump;
+  bool reached_backlog = false;
   // Once the program has ended: how far its answer had got, and since when.
   std::optional<std::uint64_t> taken;
   Time stalled_since;
@@ -91,13 +94,30 @@ Fate PublishedPort::hand_over(const Path& state) {
 
 void PublishedPort::follow() {
   next_look_.start(kLookEvery, [this] { follow(); });
-  if (!is_listening(diagnostics_.get(), inside_)) return listener_->stop_listening();
+  if (!is_listening(diagnostics_.get(), inside_)) {
+    warn_of_ipv6();
+    return listener_->stop_listening();
+  }
+  only_ipv6_ = {};
   try {
     listener_->listen_again();
     warned_ = false;
   } catch (const Error& error) {
     if (!std::exchange(warned_, true)) log::warning("{}", error.what());
   }
+}
+
+// To dial ::1 would make every visitor a local caller, whom servers trust.
+void PublishedPort::warn_of_ipv6() {
+  Endpoint other{.port = inside_.port};
+  other.ip.back() = 1;
+  if (!is_listening(diagnostics_.get(), other)) return;
+  only_ipv6_ += kLookEvery;
+  if (only_ipv6_ != kPatienceForIpv4) return;
+  log::warning(
+      "port {} is not published, since the program listens there only over IPv6; have it listen on "
+      "127.0.0.1",
+      inside_.port);
 }
 
 void PublishedPort::admit(std::unique_ptr<Socket> socket) {
@@ -119,11 +139,27 @@ void PublishedPort::admit(std::unique_ptr<Socket> socket) {
   dial_next();
 }
 
+// With TCP_DEFER_ACCEPT a connection enters the backlog only with its first bytes. If they found it
+// full, a place is kept for when TCP repeats them. None is kept for a silent visitor, or a few
+// could shut out all others.
+bool PublishedPort::backlog_has_room() {
+  const auto room = backlog_room(diagnostics_.get(), inside_);
+  if (!room || *room > visits_.size()) return true;
+  std::size_t left = *room;
+  for (Visit& visit : visits_) {
+    if (left == 0) break;
+    if (visit.reached_backlog || visit.pump->passed(Splice::kNear) == 0) continue;
+    visit.reached_backlog = !is_half_open(diagnostics_.get(), inside_, visit.source);
+    if (!visit.reached_backlog) --left;
+  }
+  return left > 0;
+}
+
 // One at a time. If handshakes overlap while the backlog fills, the kernel completes some for the
 // caller alone, and the program never hears of them.
 void PublishedPort::dial_next() {
   if (waiting_.empty() || waiting_.front().dialling) return;
-  if (is_backlog_full(diagnostics_.get(), inside_)) {
+  if (!backlog_has_room()) {
     return next_dial_.start(kLookForRoomEvery, [this] { dial_next(); });
   }
   Visit& visit = waiting_.front();
@@ -139,6 +175,7 @@ void PublishedPort::join(std::error_code error) {
     return dial_next();
   }
   visits_.splice(visits_.end(), waiting_, place);
+  place->source = own_end_of(*place->dialling);
   auto program = pipe_of(std::move(place->dialling));
   program->ask(0);
   place->host_descriptor = descriptor_of(*place->host);

@@ -35,7 +35,9 @@ class PublishedPort {
   struct Visit;
   void keep_for_client(Visit& visit);
   void follow();
+  void warn_of_ipv6();
   void admit(std::unique_ptr<Socket> socket);
+  bool backlog_has_room();
   void dial_next();
   void join(std::error_code error);
 
@@ -54,6 +56,8 @@ class PublishedPort {
   std::size_t room_ = AnswerFinisher::kMostBytes;
   std::unique_ptr<HeldPort> listener_;
   bool warned_ = false;
+  // How long the program has listened over IPv6 alone.
+  Duration only_ipv6_{};
   Timer next_look_{loop_};
   Timer next_dial_{loop_};
 };

@@ -2,6 +2,7 @@
 
 import os
 import queue
+import select
 import shutil
 import signal
 import socket
@@ -9,6 +10,7 @@ import struct
 import subprocess
 import tempfile
 import textwrap
+import time
 from pathlib import Path
 
 import pytest
@@ -29,10 +31,10 @@ def inside(client, *program, **options):
     return run("run", "--state", client.state, "--", *program, **options)
 
 
-def start(lab, client, *words):
+def start(lab, client, *words, **options):
     command = [str(word) for word in (BINARY, "run", "--state", client.state, *words)]
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
-    process = lab.enter_context(subprocess.Popen(command, text=True, **pipes))
+    process = lab.enter_context(subprocess.Popen(command, text=True, **pipes, **options))
     lab.callback(process.kill)
     return process
 
@@ -360,6 +362,61 @@ while True:
     eventually(lambda: first.connect_ex(place) == 0, "the published port")
     visitors = [lab.enter_context(socket.create_connection(place, PATIENCE)) for _ in range(60)]
     assert [read_all(visitor) for visitor in visitors] == [b"220"] * 60
+
+
+def test_a_crowd_does_not_starve_a_visitor_whose_accept_was_deferred(lab, client):
+    server = """
+import socket, time
+listener = socket.create_server(("127.0.0.1", 25), backlog=1)
+listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 600)
+print("listening")
+input()
+while True:
+    with listener.accept()[0] as stream:
+        stream.sendall(stream.recv(1))
+    time.sleep(0.5)
+"""
+    place = ("127.0.0.1", lab.port())
+    program = start(lab, client, "--publish", f"25=127.0.0.1:{place[1]}", "--", *python(server))
+    assert program.stdout.readline() == "listening\n"
+    late = [lab.enter_context(socket.socket()) for _ in range(2)]
+    for visitor in late:
+        eventually(lambda: visitor.connect_ex(place) == 0, "the published port")
+    crowd = [lab.enter_context(socket.create_connection(place, PATIENCE)) for _ in range(60)]
+    for group in (crowd, late):
+        for visitor in group:
+            visitor.sendall(b"?")
+        time.sleep(0.5)  # For `run` to pass it on.
+    print(file=program.stdin, flush=True)
+    for visitor in late:
+        assert select.select([visitor, crowd[-1]], [], [], PATIENCE)[0] == [visitor]
+        assert visitor.recv(1) == b"?"
+
+
+def test_a_server_that_listens_on_localhost_is_published(lab, client):
+    server = """
+import socket
+family, *_, address = socket.getaddrinfo("localhost", 25)[0]
+listener = socket.create_server(address, family=family)
+listener.accept()[0].sendall(b"220")
+"""
+    place = ("127.0.0.1", lab.port())
+    start(lab, client, "--publish", f"25=127.0.0.1:{place[1]}", "--", *python(server))
+    visitor = lab.enter_context(socket.socket())
+    eventually(lambda: visitor.connect_ex(place) == 0, "the published port")
+    assert read_all(visitor) == b"220"
+
+
+def test_run_says_why_a_server_with_only_ipv6_is_not_published(lab, client):
+    server = """
+import socket
+listener = socket.create_server(("::1", 25), family=socket.AF_INET6)
+input()
+"""
+    words = ["--publish", f"25=127.0.0.1:{lab.port()}", "--", *python(server)]
+    program = start(lab, client, *words, stderr=subprocess.PIPE)
+    assert select.select([program.stderr], [], [], PATIENCE)[0]
+    assert "only over IPv6" in program.stderr.readline()
 
 
 def test_connect_inside_run_says_why_it_cannot_work(lab, network, client):

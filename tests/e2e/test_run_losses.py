@@ -93,6 +93,30 @@ with socket.create_connection(("{address}", 80)) as stream:
     assert command(lab, client, "run", "--", sys.executable, "-c", fetch).wait(PATIENCE) == 0
 
 
+@pytest.mark.parametrize("aborts", [False, True])
+def test_run_tells_apart_connections_from_one_source_port(lab, network, client, aborts):
+    def answer(stream):
+        stream.sendall(read_exactly(stream, 2))
+        with suppress(ConnectionError):
+            stream.recv(1)
+
+    address = lab.host(network, dict.fromkeys((80, 81, 82), lab.backend(answer))).address
+    fetch = f"""
+import socket, struct
+streams = {{port: socket.socket() for port in (80, 81, 82)}}
+for port, stream in streams.items():
+    stream.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    stream.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", {aborts}, 0))
+    stream.bind(("127.0.0.1", 5000))
+    stream.connect(("{address}", port))
+for stream in streams.values():
+    stream.sendall(b"ab")
+    stream.recv(2 if {aborts} else 1, socket.MSG_WAITALL)
+    stream.close()
+"""
+    assert command(lab, client, "run", "--", sys.executable, "-c", fetch).wait(PATIENCE) == 0
+
+
 @pytest.mark.parametrize("ending", ["close()", "abort()"])
 @pytest.mark.parametrize("last", [b"a record", b"a record" + ALERTS[0]], ids=["plain", "tls"])
 def test_run_fails_if_a_service_leaves_its_last_message_unread(lab, network, client, last, ending):
