@@ -25,6 +25,7 @@ class Pump {
 
   // Starts copying the other way too.
   void open();
+  void expect_reading() { splice_.expect_reading(); }
   // For when the program at that side has ended. Once all that it sent is delivered, with its end,
   // the other side will be closed without a reset.
   Outflow wind_up(End from);

@@ -44,8 +44,6 @@ bool is_hidden(const Path& path) { return path.string().starts_with("/run/"); }
 // Files of the machine, and what the program reads in their place.
 std::map<Path, std::string> substitutes() {
   std::map<Path, std::string> files{
-      // A server may listen on the first address of localhost, and only IPv4 is published.
-      {"/etc/gai.conf", "precedence ::ffff:0:0/96 100\n"},
       {"/etc/hostname", fmt::format("{}\n", kHostName)},
       // A server that took ::1 for localhost could not be published.
       {"/etc/hosts", "127.0.0.1 localhost\n::1 ip6-localhost ip6-loopback\n"},

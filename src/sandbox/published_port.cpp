@@ -182,7 +182,12 @@ void PublishedPort::join(std::error_code error) {
   auto outside = host_pipe(loop_, std::move(place->host));
   Pump& pump = place->pump.emplace(loop_, std::move(outside), std::move(program));
   pump.patience_for_near = [] { return kHostsLastBytes; };
-  pump.on_ended = [this, place](bool /*clean*/) { visits_.erase(place); };
+  pump.on_ended = [this, place](bool /*clean*/) {
+    // A server that takes one at a time now turns to the next, whose end waits on our seeing that.
+    const auto next = std::next(place);
+    if (next != visits_.end()) next->pump->expect_reading();
+    visits_.erase(place);
+  };
   pump.open();
   dial_next();
 }

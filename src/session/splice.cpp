@@ -181,6 +181,12 @@ bool Splice::needs_polling() const {
          });
 }
 
+void Splice::expect_reading() {
+  if (!next_poll_.running() || polls_ <= 1) return;
+  polls_ = 1;
+  next_poll_.start(kFirstPoll, wake_);
+}
+
 void Splice::poll_soon() {
   next_poll_.stop();
   polls_ = 0;

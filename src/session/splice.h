@@ -43,6 +43,8 @@ class Splice {
   void hurry(End end, Duration patience);
   // Brings `confirmed` up to date, though nobody has asked.
   void look(End from);
+  // A reader that has been slow may be about to read.
+  void expect_reading();
 
   // Unless it is kOpen, destroy both sides.
   [[nodiscard]] Outcome settle();

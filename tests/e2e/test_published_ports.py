@@ -366,8 +366,6 @@ while True:
 
 def test_a_server_on_the_first_address_of_localhost_is_published(lab, client):
     """As Node.js listens."""
-    if not os.path.exists("/etc/gai.conf"):
-        pytest.skip("this machine has no gai.conf to replace")
     server = """
 import socket
 family, *_, address = socket.getaddrinfo("localhost", 7, type=socket.SOCK_STREAM)[0]

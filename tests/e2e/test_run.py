@@ -393,20 +393,6 @@ while True:
         assert visitor.recv(1) == b"?"
 
 
-def test_a_server_that_listens_on_localhost_is_published(lab, client):
-    server = """
-import socket
-family, *_, address = socket.getaddrinfo("localhost", 25)[0]
-listener = socket.create_server(address, family=family)
-listener.accept()[0].sendall(b"220")
-"""
-    place = ("127.0.0.1", lab.port())
-    start(lab, client, "--publish", f"25=127.0.0.1:{place[1]}", "--", *python(server))
-    visitor = lab.enter_context(socket.socket())
-    eventually(lambda: visitor.connect_ex(place) == 0, "the published port")
-    assert read_all(visitor) == b"220"
-
-
 def test_run_says_why_a_server_with_only_ipv6_is_not_published(lab, client):
     server = """
 import socket

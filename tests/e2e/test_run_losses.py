@@ -389,7 +389,6 @@ print()
     assert process.wait(PATIENCE) == status
 
 
-@known_issue
 def test_run_succeeds_though_two_connections_had_one_source_port(lab, network, client):
     address = lab.host(network, {port: lab.backend(echo) for port in (7, 8)}).address
     script = f"""
@@ -405,5 +404,4 @@ print("answered")
 """
     process = command(lab, client, "run", "--", sys.executable, "-c", script)
     assert process.communicate(timeout=PATIENCE)[0] == b"answered\n"
-    with promised():
-        assert process.returncode == 0
+    assert process.returncode == 0

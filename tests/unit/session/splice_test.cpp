@@ -86,6 +86,29 @@ struct Program final : StreamSide {
   Confirmed told;
 };
 
+TEST(Splice, PassesAHeldEndSoonAfterReadingThatWasExpected) {
+  ManualScheduler clock;
+  Program visitor;
+  Program server;
+  Splice splice(clock, [&] { std::ignore = splice.settle(); });
+  splice.attach(kNear, visitor);
+  splice.attach(kFar, server);
+  visitor.asks_at_end = true;
+  server.given = server.arrived = 1;
+  splice.moved(kNear, 1);
+  splice.take_end(kNear);
+  splice.drain(kNear);
+  ASSERT_EQ(splice.settle(), Outcome::kOpen);
+  clock.advance(600ms);
+
+  splice.expect_reading();
+  clock.advance(4ms);
+  EXPECT_FALSE(server.shut);
+  server.read = 1;
+  clock.advance(4ms);
+  EXPECT_TRUE(server.shut);
+}
+
 // Two programs that act at random, and the least that an owner of their splice can do.
 class Model {
  public:
