@@ -17,4 +17,4 @@
 | A stream to a seized host goes on [while the directories are silent](silence-confirmed-keys.md), and a new visitor reaches it [while the owner is down](superseded-keys-come-back.md) | Those accounts have the arguments |
 
 **Tests, expected to fail.** `test_a_client_that_cannot_fetch_a_list_does_not_go_to_a_withdrawn_address`, `MembershipTest.ACloneCanPassForTheRestartOfAnOriginalThatIsCutOff`,
-`test_key_limits.py`, `SeclusionTest.ADiskThatRecordsNothingCanForgetABar`, `SeclusionTest.WhoeverBlocksAClientsGuardsCanSoonMakeItDialOthers`.
+`test_a_changed_name_takes_no_cookie_with_it`, `test_key_limits.py`, `SeclusionTest.ADiskThatRecordsNothingCanForgetABar`, `SeclusionTest.WhoeverBlocksAClientsGuardsCanSoonMakeItDialOthers`.

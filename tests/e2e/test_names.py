@@ -1,5 +1,6 @@
 """Names for addresses: a client's own, and those of lists that it follows. See docs/names.md."""
 
+import itertools
 import json
 import socket
 import subprocess
@@ -256,6 +257,23 @@ def test_a_changed_name_takes_no_client_key_with_it(lab, network):
     name(client, "add", "wiki", second.address)
     assert b"key_missing" in client.curl("http://wiki.lantern/", http=True).stdout
     eventually(lambda: "the address of wiki.lantern has changed" in client.log.read_text())
+
+
+@known_issue
+def test_a_changed_name_takes_no_cookie_with_it(lab, network):
+    def tell_request(stream):
+        with stream.makefile("rb") as lines:
+            head = b"".join(itertools.takewhile(bytes.strip, lines))
+        stream.sendall(b"HTTP/1.0 200 OK\r\nSet-Cookie: reader=ann\r\n\r\n" + head)
+
+    first, second = (lab.host(network, {80: lab.backend(tell_request)}) for _ in range(2))
+    client, jar = lab.client(network), lab.folder("browser") / "cookies"
+    name(client, "add", "wiki", first.address)
+    client.get("wiki.lantern", "/", "--cookie-jar", jar)
+    name(client, "add", "wiki", second.address)
+    request = client.get("wiki.lantern", "/", "--cookie", jar)
+    with promised():
+        assert b"reader=ann" not in request
 
 
 @needs_root
