@@ -3,17 +3,12 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/backoff.h"
 #include "service/alias.h"
 
 namespace lh {
 namespace {
 
 constexpr Duration kProbeGap = 2s;
-// For an answer to one dial, beyond two round trips. A queue moves by one backlog in that time.
-// It grows, since the backend may only be far away.
-constexpr Duration kLeastPatience = 10ms;
-constexpr Duration kMostPatience = 2s;
 constexpr Duration kBacklogPause = 5ms;
 constexpr std::size_t kMostWindow = 64;
 constexpr Duration kLongQueue = 2s;
@@ -239,10 +234,8 @@ void BackendDial::call_built_in() {
 
 void BackendDial::await(Dialling& begun) {
   socket_ = begun.finish([this](std::error_code error) { connected(error); });
-  // TCP drops what it has no room for in silence. The backend never sees such a dial.
   dialled_ = backend_->loop_.now();
-  const Duration usual = kLeastPatience + 2 * backend_->round_trip_;
-  step_.start(doubled(usual, tries_++ / 2, kMostPatience), [this] { time_out(); });
+  step_.start(backend_->patience_.after(tries_++), [this] { time_out(); });
 }
 
 void BackendDial::connected(std::error_code error) {
@@ -255,7 +248,7 @@ void BackendDial::connected(std::error_code error) {
   backend_->learn(error);
   if (error) return on_failed(!means_down(error));
   backend_->last_taken_ = backend_->loop_.now();
-  backend_->round_trip_ = backend_->last_taken_ - dialled_;
+  backend_->patience_.note(backend_->last_taken_ - dialled_, backend_->is_distant());
   if (place_) backend_->window_ = std::min(backend_->window_ + 1, kMostWindow);
   hand_over(pipe_of(std::move(socket_)));
 }

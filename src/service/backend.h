@@ -6,6 +6,7 @@
 #include "runtime/loop.h"
 #include "runtime/names.h"
 #include "service/built_in.h"
+#include "service/dial_patience.h"
 #include "service/loop_commons.h"
 
 namespace lh {
@@ -91,8 +92,7 @@ class Backend {
   std::size_t trying_ = 0;
   std::size_t window_ = 1;
   Time last_taken_;
-  // How long the last dial that worked took, and until then a guess.
-  Duration round_trip_ = 120ms;
+  DialPatience patience_;
   std::unique_ptr<Socket> probe_;
   Timer next_probe_;
 };

@@ -174,6 +174,17 @@ TEST_F(BackendTest, OneWithAShortBacklogThatKeepsAcceptingTakesAWholeQueue) {
   EXPECT_EQ(turned_away, 0);
 }
 
+TEST(DialPatience, OutlastsALinesJitterAndShrinksOnASteadyOne) {
+  DialPatience patience;
+  for (int dial = 0; dial < 1000; ++dial) {
+    const Duration taken = dial % 20 == 19 ? 150ms : 2ms;
+    ASSERT_GT(patience.after(0), taken);
+    patience.note(taken, true);
+  }
+  for (int dial = 0; dial < 300; ++dial) patience.note(1ms, true);
+  EXPECT_LT(patience.after(0), 15ms);
+}
+
 TEST(DeafListener, OnlyABacklogThatNobodyTakesFromHasHung) {
   DeafListener frozen;
   DeafListener flooded;

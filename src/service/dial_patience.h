@@ -1,0 +1,28 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/backoff.h"
+
+namespace lh {
+
+// How long a backend has to answer one dial. TCP drops a dial that finds no room in silence, so a
+// queue of visitors moves by one backlog in this time.
+class DialPatience {
+ public:
+  // It grows, since the backend may only be far away.
+  Duration after(int tries) const { return doubled(kLeast + 2 * round_trip_, tries / 2, kMost); }
+
+  // Of a dial that worked. A line has jitter, so there one quick dial says little of the next.
+  void note(Duration taken, bool over_a_line) {
+    round_trip_ = over_a_line ? std::max(taken, round_trip_ * 63 / 64) : taken;
+  }
+
+ private:
+  static constexpr Duration kLeast = 10ms;
+  static constexpr Duration kMost = 2s;
+
+  Duration round_trip_ = 120ms;
+};
+
+}  // namespace lh
