@@ -8,8 +8,10 @@
 
 **Fix.** A host cannot see which listeners share a program, so a visitor at any of its backends excuses all the others, unless callers are left unattended there too. Both families are looked at.
 
+**What failed.** At first only its own visitors counted, and a model tester held the worker through a replaced process. One that still drains now excuses every backend.
+
 **Cost.** On a host whose other backends have visitors, a frozen one needs `--health` to be found, as in 0.4.0. Each connection takes one small allocation more.
 
-**Left.** A worker that is held for a minute through a port which the host does not know passes for hung.
+**Left.** A worker that is held for a minute through a port which the host does not know, or at another port through a draining 0.4.0, passes for hung.
 
-**Test.** `test_deaf_backends.py::test_a_frozen_backend_yields_and_one_that_a_visitor_holds_does_not`. Without the fix it fails for another port and for a Unix socket. It has no second family.
+**Test.** `test_deaf_backends.py::test_a_frozen_backend_yields_and_one_that_a_visitor_holds_does_not`. Without the fix it fails for another port, a Unix socket and a replaced process. It has no second family.

@@ -102,6 +102,7 @@ void Predecessors::flush() {
 }
 
 void Predecessors::ask() {
+  host_.loop_commons()->has_predecessor = !processes_.empty();
   if (!processes_.empty()) next_question_.start(kOccupiedGap, [this] { ask(); });
   for (Contact& process : processes_) {
     if (process.link && process.link->is_idle()) process.link->send({{"command", "occupied"}});

@@ -74,6 +74,7 @@ std::vector<std::string> LoopCommons::places_occupied(Time since) const {
 }
 
 bool LoopCommons::has_attended_visitor() const {
+  if (has_predecessor) return true;
   const std::scoped_lock lock(mutex_);
   return std::ranges::any_of(records_, [](const auto& entry) {
     const auto record = entry.second.lock();

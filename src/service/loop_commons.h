@@ -79,6 +79,8 @@ class LoopCommons {
 
   // Another process has the state folder, for now or for good.
   std::atomic<bool> lent = false;
+  // One that this has replaced still drains, with visitors that no record here counts.
+  std::atomic<bool> has_predecessor = false;
 
  private:
   mutable std::mutex mutex_;

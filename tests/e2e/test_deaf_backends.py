@@ -52,9 +52,27 @@ def host_of_held_server(lab, network, client, port, half_closed=False):
     return held
 
 
+def successor_of_held_host(lab, network, client):
+    """The worker is held through the process that drains, and a visitor waits at another port."""
+    site, targets = Replicas(lab, network), start_server(lab)[1]
+    flags = [f"--port=7={targets[7]}", f"--port=8={targets[8]}", "--drain=10m"]
+    old = site.start("old", *flags)
+    holder = lab.enter_context(client.connect(old.address, 8, "holder"))
+    holder.sendall(b"x")
+    assert read_exactly(holder, 1) == b"x"
+    new = site.replace(old, "new", *flags)
+    lab.callback(old.kill)
+    lab.callback(new.kill)
+    assert new.address == site.address
+    eventually(lambda: visit(client, site.address).by == "new")
+    lab.enter_context(client.connect(site.address, 7)).sendall(b"x")
+    return new
+
+
 def test_a_frozen_backend_yields_and_one_that_a_visitor_holds_does_not(lab, network, client):
     held = {port: host_of_held_server(lab, network, client, port) for port in (7, 8, 9)}
     answering = host_of_held_server(lab, network, client, 7, half_closed=True)
+    successor = successor_of_held_host(lab, network, client)
     site, (server, targets) = Replicas(lab, network), start_server(lab)
     first = site.start("first", f"--port=7={targets[7]}", f"--port=8={targets[8]}")
     assert first.address == site.address
@@ -70,6 +88,7 @@ def test_a_frozen_backend_yields_and_one_that_a_visitor_holds_does_not(lab, netw
         eventually(lambda: visit(client, site.address).by == "standby")
         assert [port for port, host in held.items() if "unwell" in service_of(host)] == []
         assert "unwell" not in service_of(answering)
+        assert "unwell" not in service_of(successor)
         server.send_signal(signal.SIGCONT)
         assert read_exactly(waiting, 1) == b"x"
     eventually(lambda: visit(client, site.address).by == "first")
