@@ -1,5 +1,6 @@
 // A guard keeps to a low `--bandwidth`, and one user's load fills that.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "small_network.h"
 #include "support/setting.h"
@@ -41,6 +42,38 @@ TEST(LimitedGuard, AClientThatAsksTooMuchStillUsesMostOfItsRoom) {
     network.run_for(10s);
   }
   EXPECT_GT(served, 4 * 30 * 3.5);
+}
+
+// A known issue: 0.4.0 served 113 of each 180 visits.
+TEST(LimitedGuard, VisitsBesideUploadsCanGetTooLittleOfItsRoom) {
+  constexpr int kSeeds = 16;
+  int served = 0;
+  for (int seed = 1; seed <= kSeeds; ++seed) {
+    SmallNetwork network(seed);
+    const Secret& service = network.services[0];
+    limit(network, network.clients_guard(service), 150'000);
+    network.answer_size = std::nullopt;
+    for (std::uint8_t identity = 200; identity < 218; network.run_for(500ms))
+      network.hold_stream(service, identity++);
+    network.run_for(3s);
+    ASSERT_EQ(network.at_client.open, 18);
+    network.client.process->defer([&] {
+      for (Talker* talker : network.at_client.talkers) talker->say(1 << 30);
+    });
+    network.run_for(5s);
+    network.answer_size = 100;
+    for (std::uint8_t identity = 0; identity < 180; network.run_for(250ms)) {
+      network.call(service, identity++, [&](Call& call) {
+        call.on_open = [&] {
+          ++served;
+          call.attach(std::make_unique<Talker>(100, network.at_client));
+        };
+      });
+    }
+    network.run_for(10s);
+  }
+  EXPECT_GT(served, kSeeds * 70);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(served, kSeeds * 112), "served");
 }
 
 }  // namespace

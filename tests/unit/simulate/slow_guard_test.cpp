@@ -68,10 +68,14 @@ TEST(SlowGuard, AHostThatHasStandbysServesEveryVisit) {
   }
 }
 
-// A known issue: the promise is expected to fail. A change of timing can move that to other seeds.
+// A known issue, in about one run of five. A change of timing moves it to other seeds.
 TEST(SlowGuard, AHostThatStaysWithItServesOrIsBusy) {
-  const Json visits = visits_behind(60, Standbys::kOutOfReach, 1);
-  EXPECT_GT(count(visits, "busy"), 0) << visits;
+  Json visits;
+  for (std::uint64_t seed = 1; seed <= 96; ++seed) {
+    visits = visits_behind(60, Standbys::kOutOfReach, seed);
+    EXPECT_GT(count(visits, "busy"), 0) << visits;
+    if (visits["served"].get<int>() + count(visits, "busy") != visits["started"]) break;
+  }
   EXPECT_NONFATAL_FAILURE(expect_served_or_busy(visits), "started");
 }
 
