@@ -49,6 +49,22 @@ One or two runs each. Medium `surge5-packets`, cut to 110 s, serves 31 to 34% of
 | Seats are added two at a time, in any network | Four silent seats made a lookup four times as long |
 | A point sends its host's circuit before all else | A copy of `hot-points` with 60 relays of 2.3 Mbit/s served all of 400 visits a second with it and without, so it showed nothing. Any stranger could claim that place |
 
+## False `timeout` after a restart of every node
+
+We traced the visits that failed in `restart-packets`. Most of the late timeouts had reached points that had just started, and did not know the host yet. Such a point says *unheard* and closes the circuit, so one visit asked up to 29 times.
+[A patch](../new-point-keeps-visitors.patch) to 30b45787 keeps that circuit, and tells the visitor when the host is back.
+
+| Without it, and with it | Served, % | False `timeout` | Every `timeout` | Owed fetches failed |
+|---|---|---|---|---|
+| Seed 4101, for 130 s | 37.5, 38.3 | 30, 10 | 151, 202 | 6, 5 |
+| Seed 4102, for 150 s | 40.9, 39.6 | 36, 19 | 117, 168 | 2, 2 |
+| `restart-all-small` with 2,000 services and fetches | 38.6, 32.5 | 1, 0 | 13, 3 | 0, 0 |
+
+It was not kept. The check counts fewer, but in the large runs more visits time out, and no more are served. We infer that they only give up sooner, when the check still excuses it.
+
+`test_a_full_network_blames_no_host_or_directory` and `test_a_restart_of_every_node_fails_no_owed_fetch` are expected to fail.
+So is `test_silent_relays_fail_no_owed_fetch_in_a_full_network`: fresh seeds of `silent30-packets` each failed one to three owed fetches. Those were not traced, and no cure was tried.
+
 ## Left
 
 - **`cut-relay-cpu` is past its capacity while all services publish.** We count about 3,400 handshakes a second for its visits, descriptors and audits, where its relays do 3,300 at best. The fullest seats refuse a fifth of all last hops.

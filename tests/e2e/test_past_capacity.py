@@ -228,6 +228,52 @@ def test_many_services_are_back_45_seconds_after_a_restart_of_every_node(tmp_pat
         assert all(goal["met"] for goal in report["goals"]), report["goals"]
 
 
+def full_network(duration_s, traffic, fault):
+    network = (ROOT / "scenarios/restart-all-small.toml").read_text().partition("traffic")[0]
+    network = network.replace("duration_s = 80", f"duration_s = {duration_s}")
+    return f"""{network.replace("services = 100", "services = 2000")}
+        traffic = [{traffic}]
+        faults = [{{ kind = "line", machines = "workers", packets = 1200 }}, {fault}]
+    """
+
+
+@pytest.fixture(scope="module")
+def checks_of_a_restart(tmp_path_factory):
+    fetches = '{ kind = "fetches", rate = 4, count = 3 }'
+    restart = '{ kind = "kill", role = "all", apart = false, at_s = 10, until_s = 15 }'
+    scenario = full_network(90, f"{fetches}, {visits(30)}", restart)
+    checks = simulate(tmp_path_factory.mktemp("restart"), scenario)["promises"]
+    assert checks["fetchable"]["checked"] > 100 and checks["errors"]["checked"] > 1000, checks
+    assert checks["fresh"]["broken"] == checks["streams"]["broken"] == 0, checks
+    return checks
+
+
+@known_issue
+@pytest.mark.xdist_group("restart")
+def test_a_restart_of_every_node_fails_no_owed_fetch(checks_of_a_restart):
+    with promised():
+        assert checks_of_a_restart["fetchable"]["broken"] == 0
+
+
+@known_issue
+@pytest.mark.xdist_group("restart")
+@pytest.mark.parametrize("error", ["timeout", "no_quorum"])
+def test_a_full_network_blames_no_host_or_directory(checks_of_a_restart, error):
+    with promised():
+        assert error not in checks_of_a_restart["errors"]["by_error"]
+
+
+@known_issue
+def test_silent_relays_fail_no_owed_fetch_in_a_full_network(tmp_path):
+    fetches = '{ kind = "fetches", rate = 8, count = 8 }'
+    freeze = '{ kind = "freeze", share = 0.3, at_s = 10 }'
+    report = simulate(tmp_path, full_network(50, f"{fetches}, {visits(20)}", freeze))
+    owed = report["promises"]["fetchable"]
+    assert owed["checked"] > 30, owed
+    with promised():
+        assert owed["broken"] == 0, owed
+
+
 def test_a_network_serves_its_capacity_in_a_surge_and_then_recovers(tmp_path):
     report = simulate(tmp_path, (ROOT / "scenarios/surge-small.toml").read_text())
     assert report["goals"] and all(goal["met"] for goal in report["goals"]), report["goals"]
