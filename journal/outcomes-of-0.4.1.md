@@ -45,7 +45,7 @@ A model reader numbered them: known issues (K), unlisted bugs (U), loosened test
 | U19 | Fixed in part | [peer-fills-seat](bugs/peer-fills-seat.md) |
 | U20 | Fixed in part | [restored-clients-revoked-again](bugs/restored-clients-revoked-again.md) |
 | U22 | Fixed in part | [transport-state-is-old](bugs/transport-state-is-old.md) |
-| U26 | Fixed in part | [outside-check](outside-check.md), [stray-results](bugs/stray-results.md) |
+| U26 | Fixed in part | [rig-runs-of-0.4.1](rig-runs-of-0.4.1.md), [outside-check](outside-check.md), [stray-results](bugs/stray-results.md) |
 | U31 | Fixed in part | [short-absence-fails-visits](bugs/short-absence-fails-visits.md) |
 | U36, C4 | Fixed in part | [hung-backend-without-health](bugs/hung-backend-without-health.md), [health-cuts-transfers](bugs/health-cuts-transfers.md) |
 | U38 | Fixed in part | [burst-spends-a-months-quota](bugs/burst-spends-a-months-quota.md) |
@@ -99,4 +99,5 @@ A model reader numbered them: known issues (K), unlisted bugs (U), loosened test
 | C18 | Not reached | The promises that were narrowed after 0.3.0 stay so. Most are also a W |
 | K19 | Not reached | Weighed only on paper: [paused-peer-vanishes](bugs/paused-peer-vanishes.md) |
 | K14 | Not reached | One cure failed in an earlier release, and another is untried: [longer-line-taken-for-a-queue](bugs/longer-line-taken-for-a-queue.md) |
-| K9, U25 | Not reached | |
+| K9 | Not reached | |
+| U25 | Not seen again | A storm with CPUs to spare passed: [rig-runs-of-0.4.1](rig-runs-of-0.4.1.md) |

@@ -25,4 +25,6 @@ and ended 0.5 s after the last period's descriptor had expired, and 1.3 s after 
 To tell whether that was only starvation, we ran `promises:short` with no solvers. Its first flood was then clean. **In the second, during the kill, 90 of about 10,000 introductions had no answer,**
 87 of them ended early by [that build's tool](known-a15-a18-saturated-relays.md). It also broke `recovers` for 2 s, as the flooded host said that it was overloaded. The cores were still 87 to 96% busy, so this is open.
 
+[A later run of `promises`](../rig-runs-of-0.4.1.md#promises) had seven cores, and no introduction went unanswered.
+
 **Fix.** None. No goal or rule was changed.
