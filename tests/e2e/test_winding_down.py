@@ -4,10 +4,13 @@ import select
 import signal
 import socket
 import time
+from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import pytest
 from harness import echo, eventually, known_issue, promised, read_exactly, run
 from harness.valves import Valve
+from test_early_data import ask
 from test_standby import answerer, host_with, service
 
 
@@ -306,3 +309,25 @@ def test_an_early_request_on_a_broken_path_outlives_its_hosts_stop(lab, network)
     with promised():
         assert not stream.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR), "the stream was reset"
     assert read_exactly(stream, 2) == b"2?"
+
+
+@known_issue
+def test_a_visit_with_early_data_outlives_a_hand_over(lab, network, client):
+    valve = Valve(lab)
+    first = first_host(lab, network, "--early-data", *valve.flags)
+    ends = SimpleNamespace(host=first, client=client)
+    assert first.address
+    second = host_with(lab, network, first.state / "keys", b"2", "--standby")
+    eventually(lambda: service(second)["standing_by"])
+    assert ask(ends, b"?", 80) == (0, b"1?")
+    open_stream(lab, client, first.address, "user")
+    # Its points give out its early key for this long after it has begun to stop.
+    valve.delay = 0.3
+    first.signal(signal.SIGTERM)
+    with ThreadPoolExecutor(16) as pool:
+        visits = []
+        for _ in range(16):
+            visits.append(pool.submit(ask, ends, b"?", 80))
+            time.sleep(0.02)
+    with promised():
+        assert [visit.result()[0] for visit in visits] == [0] * 16
