@@ -51,6 +51,7 @@ can join it. In a ring with no spare, two of them can take turns at a seat once 
 
 **Fix.** A full disk can still make or rename an empty file. So such a seat keeps the generation in a [file's name](../../docs/protocol/directory.md#a-store-that-cannot-be-written), and tells the authorities that it can.
 They replace such seats two at a time, so that five stay sure. In a ring with no spare, full seats then took turns every 2 s, and no newcomer had time to catch up. So each now keeps a seat for at least 30 s. A broken connection no longer restarts its removal delay.
+The order and the 30 s were [later replaced](full-seats-swapped-for-unsure-ones.md) by a look at the heirs.
 
 **Cost.** A name has no room for members. A relay that has used one, and restarts before its store works again, is one seat out after a recovery entry, until k others have caught up.
 Three such seats stop an arc that used to go on fetching: `FullDisks.ThoseThatRestartFirst*` is expected to fail.

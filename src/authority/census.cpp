@@ -104,7 +104,10 @@ void Census::beat(const NodeId& id, const wire::Beat& beat) {
   hear(found->second);
   found->second.load = beat.extensions.get<wire::LoadReport>();
   const auto has_it = [&](const RingPtr& ring) { return ring->has(id); };
-  if (std::ranges::any_of(view_->rings(), has_it)) seats_.hear(id, beat);
+  const RelayInfo* listed = view_->find(id);
+  // A top-up may make any directory an heir.
+  if ((listed != nullptr && listed->directory) || std::ranges::any_of(view_->rings(), has_it))
+    seats_.hear(id, beat);
 }
 
 NetworkLoad Census::load() const {
@@ -244,8 +247,8 @@ std::vector<wire::Wish> Census::wishes(std::span<const wire::Motion> motions) {
   for (const RelayInfo& relay : view_->relays()) {
     if (doubts_itself()) break;
     if (relay.up() && dead(relay.id)) wishes.emplace_back(wire::MarkDown{relay.id});
-    wish_removals(relay, wishes);
   }
+  if (!doubts_itself()) wish_removals(wishes);
   std::vector<wire::Wish> first(motions.begin(), motions.end());
   keep_some(first, wire::kMostWishes / 2, view_.chain().head());
   const auto start = default_motion(view_->state(), view_.now());
@@ -293,14 +296,22 @@ void Census::wish_listing(Watched& relay, std::vector<wire::Wish>& wishes) {
   if (whole.addresses.size() > 1 && !listed_as(state, shorter)) wishes.emplace_back(shorter);
 }
 
-void Census::wish_removals(const RelayInfo& relay, std::vector<wire::Wish>& wishes) const {
-  const Calendar calendar = view_->calendar();
+bool Census::has_failed(const RelayInfo& relay) const {
   const bool long_down =
-      relay.down_since && view_.now() >= *relay.down_since + calendar.removal_delay();
-  if (long_down ? !dead(relay.id) : !seats_.cannot_store(*view_.current(), relay.id)) return;
+      relay.down_since && view_.now() >= *relay.down_since + view_->calendar().removal_delay();
+  return long_down ? dead(relay.id) : relay.up() && seats_.cannot_store(*view_.current(), relay.id);
+}
+
+void Census::wish_removals(std::vector<wire::Wish>& wishes) const {
+  std::vector<NodeId> failed;
+  for (const RelayInfo& relay : view_->relays()) {
+    if (has_failed(relay)) failed.push_back(relay.id);
+  }
   for (const RingPtr& ring : view_->rings()) {
-    if (!ring->has(relay.id) || view_.now() >= calendar.expiry(ring->period())) continue;
-    seats_.wish_replacing(*view_.current(), *ring, relay.id, wishes);
+    if (view_.now() >= view_->calendar().expiry(ring->period())) continue;
+    std::vector<NodeId> members = failed;
+    std::erase_if(members, [&](const NodeId& id) { return !ring->has(id); });
+    seats_.wish_replacing(*view_.current(), *ring, std::move(members), wishes);
   }
 }
 

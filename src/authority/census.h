@@ -69,7 +69,8 @@ class Census {
   void count_late();
   bool is_damped(const Watched& relay);
   void wish_listing(Watched& relay, std::vector<wire::Wish>& wishes);
-  void wish_removals(const RelayInfo& relay, std::vector<wire::Wish>& wishes) const;
+  bool has_failed(const RelayInfo& relay) const;
+  void wish_removals(std::vector<wire::Wish>& wishes) const;
   bool awaits_founders(Period period) const;
   void wish_rings(std::vector<wire::Wish>& wishes) const;
 

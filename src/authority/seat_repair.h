@@ -9,8 +9,8 @@
 namespace lh {
 
 // Decides which seats of a failed member one authority wants replaced: those whose newcomer would
-// find a quorum to copy. Any other arc's only hope is that its own seats come back. A relay that
-// lies here can delay or waste a repair, but can make no fetch old.
+// find a quorum to copy, and a disk to copy it to. Any other arc's only hope is that its own seats
+// come back. A relay that lies here can delay or waste a repair, but can make no fetch old.
 class SeatRepair {
  public:
   explicit SeatRepair(const Scheduler& scheduler) : scheduler_(scheduler) {}
@@ -23,7 +23,8 @@ class SeatRepair {
   bool cannot_store(const Roster& roster, const NodeId& id) const;
   // Whether it has lately said that it counts there.
   bool is_sure(const NodeId& id, const ArcOfPeriod& arc, Generation generation) const;
-  void wish_replacing(const Roster& roster, const Ring& ring, const NodeId& failed,
+  // `failed` has all the ring's members that have been dead or unable to store for the delay.
+  void wish_replacing(const Roster& roster, const Ring& ring, std::vector<NodeId> failed,
                       std::vector<wire::Wish>& wishes) const;
 
  private:
@@ -32,15 +33,10 @@ class SeatRepair {
     Time at;
     // When it last could store, or else was first heard.
     Time stored_at;
-    // Two samples of its roster's height, and when the newer was taken.
-    Height older_height = 0;
-    Height newer_height = 0;
-    Time sampled_at = Time::min();
   };
+  class Plan;
 
-  bool has_had_turn(const Roster& roster, const Ring& ring, Arc arc, const NodeId& failed) const;
-  bool can_spare(const Roster& roster, const Ring& ring, Arc arc, const NodeId& failed,
-                 bool by_labels) const;
+  bool says_it_cannot_store(const NodeId& id) const;
 
   const Scheduler& scheduler_;
   std::map<NodeId, Heard> heard_;

@@ -37,6 +37,9 @@ void Directory::review() {
   shelf_.tidy(oldest, rings.view().oldest_by_estimate());
   unstored_.erase(unstored_.begin(), unstored_.lower_bound({{oldest}, {}}));
   review_label();
+  // The authorities must know that its disk is full before they give it another full one's seat.
+  if (const RelayInfo* own = rings.view()->find(context_.id); own != nullptr && own->directory)
+    shelf_.probe_after(rings.calendar().removal_delay() / 2);
 
   auto arcs = rings.arcs_of(context_.id);
   std::erase_if(arcs, std::not_fn(std::cref(sits_on_)));

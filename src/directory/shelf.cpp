@@ -170,6 +170,12 @@ void Shelf::tidy(Period oldest, Period oldest_derived) {
   if (may_have_expired_ || records_unsaved_) flush_soon();
 }
 
+void Shelf::probe_after(Duration idle) {
+  if (committing_ || scheduler_.now() < committed_at_ + idle) return;
+  records_unsaved_ = true;
+  flush_soon();
+}
+
 void Shelf::flush_soon() {
   if (!committing_ && !flush_.running()) flush_.start(0s, [this] { flush(); });
 }
@@ -191,6 +197,7 @@ void Shelf::flush() {
   std::vector<Store::Change> changes;
   changes.reserve(batch.changes.size());
   for (auto& [key, value] : batch.changes) changes.push_back({key, std::move(value)});
+  committed_at_ = scheduler_.now();
   store_.commit(std::move(changes),
                 lifetime_.guard([this](const auto& failure) { finish(failure); }));
 }

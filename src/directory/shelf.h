@@ -87,6 +87,9 @@ class Shelf {
   // Erases the periods before `oldest`, and the derived rings before `oldest_derived`. It also
   // tries again to save records that could not be saved.
   void tidy(Period oldest, Period oldest_derived);
+  // Saves the records again if nothing has been committed for that long, so that `failure` is true
+  // of an idle disk too.
+  void probe_after(Duration idle);
 
   std::uint64_t used() const { return used_; }
   std::uint64_t limit() const { return limit_; }
@@ -171,6 +174,7 @@ class Shelf {
   bool may_have_expired_ = false;
   std::optional<std::string> failure_;
   Time failing_since_{};
+  Time committed_at_{};
   std::vector<Write> waiting_;
   std::optional<Batch> committing_;
   Timer flush_;

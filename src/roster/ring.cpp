@@ -180,6 +180,19 @@ std::vector<NodeId> Ring::following(Arc arc, std::size_t count, const Accept& ac
   return ids;
 }
 
+std::vector<NodeId> Ring::heirs(const NodeId& id, Arc arc, std::size_t count,
+                                const Accept& accept) const {
+  std::vector<NodeId> ids;
+  const Seat* seat = seat_of(id, arc);
+  if (seat == nullptr || count == 0) return ids;
+  first_from(arc, [&](Member member) {
+    const NodeId& other = member_at(member).id;
+    if (could_join(member, arc, seat) && accept(other)) ids.push_back(other);
+    return ids.size() == count;
+  });
+  return ids;
+}
+
 bool Ring::full() const {
   return !seats_.empty() && std::ranges::find(seats_, kNobody, &Seat::member) == seats_.end();
 }
@@ -256,14 +269,17 @@ const Ring::Seat* Ring::seat_of(const NodeId& id, Arc arc) const {
   return nullptr;
 }
 
+bool Ring::could_join(Member member, Arc arc, const Seat* leaving) const {
+  return std::ranges::none_of(seats_of(arc), [&](const Seat& seat) {
+    return seat.member == member || (seat.member != kNobody && &seat != leaving &&
+                                     related(member_at(seat.member).kin, member_at(member).kin));
+  });
+}
+
 // The first member from the arc onwards that could join its present holders.
 Ring::Member Ring::successor(Arc arc, const Accept& accept) const {
   return first_from(arc, [&](Member member) {
-    if (accept && !accept(member_at(member).id)) return false;
-    return std::ranges::none_of(seats_of(arc), [&](const Seat& seat) {
-      return seat.member == member ||
-             (seat.member != kNobody && related(member_at(seat.member).kin, member_at(member).kin));
-    });
+    return (!accept || accept(member_at(member).id)) && could_join(member, arc);
   });
 }
 

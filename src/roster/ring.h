@@ -66,6 +66,9 @@ class Ring {
   bool has(const NodeId& id) const;
   // The first `count` members from the arc onwards that hold none of its seats and pass `accept`.
   std::vector<NodeId> following(Arc arc, std::size_t count, const Accept& accept) const;
+  // The first `count` in line for that member's seat on the arc, of those that pass `accept`.
+  std::vector<NodeId> heirs(const NodeId& id, Arc arc, std::size_t count,
+                            const Accept& accept) const;
 
   // Whether every seat is taken.
   bool full() const;
@@ -110,6 +113,8 @@ class Ring {
   std::optional<Member> find(const NodeId& id) const;
   std::span<const Seat> seats_of(Arc arc) const;
   const Seat* seat_of(const NodeId& id, Arc arc) const;
+  // Whether it could sit beside the arc's holders, but for the one that is `leaving`.
+  bool could_join(Member member, Arc arc, const Seat* leaving = nullptr) const;
   Member successor(Arc arc, const Accept& accept = {}) const;
   // `index` is into `seats_`.
   Member heir(std::size_t index, const Accept& accept = {});

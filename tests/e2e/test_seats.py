@@ -307,6 +307,49 @@ def test_an_arc_with_three_seats_that_cannot_write_gets_another(lab):
     arc.refuse_writes(*arc.seats[:3], refuse=False)
 
 
+def test_full_seats_are_not_swapped_for_a_full_spare(lab):
+    clocks = SteppedClocks(lab)
+    arc = Arc(lab, "--period", f"{period_ending_in(10000)}s")
+    arc.end_service()
+    founders = {seat.id for seat in arc.seats}
+    others = (relay for relay in arc.network.relays() if relay.id not in founders)
+    (spare,) = (relay for relay in others if relay.status()["directory"]["seats"])
+    full = [*arc.seats[:3], spare]
+    arc.refuse_writes(*full)
+    clocks.step(REMOVAL_DELAY * 2 / 3, arc.network)
+    eventually(lambda: all("cannot write" in str(relay.status()) for relay in full))
+    for _ in range(3):
+        clocks.step(REMOVAL_DELAY, arc.network)
+        # Beats, and time to act on them.
+        time.sleep(3)
+    assert set(arc.fetch()["directories"]) == founders
+    arc.wait_until_sure()
+    arc.network.kill(*arc.seats[5:])
+    arc.expect_descriptor()
+    arc.refuse_writes(*full, refuse=False)
+
+
+@known_issue
+def test_seats_that_crash_just_after_a_replacement_need_no_authority(lab):
+    clocks = SteppedClocks(lab)
+    arc = Arc(lab, "--period", f"{period_ending_in(10000)}s")
+    arc.end_service()
+    dead = arc.seats[0]
+    arc.network.kill(dead)
+    wait_until_down(arc.network, dead)
+    clocks.step(REMOVAL_DELAY, arc.network)
+    founders = {seat.id for seat in arc.seats}
+    (heir,) = eventually(lambda: set(arc.fetch().get("directories", [])) - founders, "an heir")
+    eventually(lambda: (arc.seat_of(arc.network.node(heir)) or {}).get("sure"), "it to catch up")
+    living = [relay for relay in arc.network.relays() if relay.name != dead.name]
+    arc.network.kill(*arc.network.authorities())
+    arc.expect_descriptor()
+    arc.network.kill(*living)
+    arc.network.start(*living)
+    with promised():
+        arc.expect_descriptor()
+
+
 def publish_without_quorum(arc):
     def try_once():
         answer = arc.host.ask("publish")

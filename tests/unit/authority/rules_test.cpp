@@ -55,7 +55,7 @@ class Rules : public testing::Test {
       ASSERT_EQ(view_.adopt(network_.extend(decision.time, decision.changes)), Adoption::kAdopted);
     }
   }
-  wire::Beat beat_of(const NodeId& id) const {
+  virtual wire::Beat beat_of(const NodeId& id) const {
     wire::Beat beat{roster().height(), {.cannot_store = cannot_store_.contains(id)}};
     for (const RingPtr& ring : unsure_.contains(id) ? std::vector<RingPtr>() : roster().rings()) {
       for (const Arc arc : ring->arcs_of(id)) beat.seats.sure.push_back({ring->period(), arc});
@@ -282,6 +282,127 @@ TEST_F(Rules, SeatsThatCannotStoreStillCountTowardsAFetch) {
   for (const NodeId& seat : ring()->seats(0)) cannot_store_.insert(seat);
   run(2s);
   EXPECT_EQ(arcs_without_quorum(view_, &census_), 0U);
+}
+
+// Directories whose disks fill seal by a label, and never become sure of a new seat.
+// The parameter picks which those are.
+class FullDirectories : public LongRules, public testing::WithParamInterface<int> {
+ protected:
+  // In order of id.
+  std::vector<NodeId> found_and_pick(std::size_t directories, std::size_t count) {
+    found(3 * directories);
+    std::vector<NodeId> ids;
+    for (const RingMember& member : ring()->record().members) ids.push_back(member.id);
+    EXPECT_EQ(ids.size(), directories);
+    Random random(GetParam());
+    std::ranges::shuffle(ids, random);
+    ids.resize(count);
+    std::ranges::sort(ids);
+    return ids;
+  }
+  void fill(const std::vector<NodeId>& ids) { cannot_store_.insert(ids.begin(), ids.end()); }
+  bool is_sure(const NodeId& id, Arc arc) const {
+    return !cannot_store_.contains(id) || ring()->founding_incarnation(id, arc);
+  }
+  wire::Beat beat_of(const NodeId& id) const override {
+    wire::Beat beat = LongRules::beat_of(id);
+    if (beat.seats.cannot_store) beat.extensions.set(wire::kSealsByLabel, {});
+    std::erase_if(beat.seats.sure, [&](const ArcOfPeriod& its) { return !is_sure(id, its.arc); });
+    return beat;
+  }
+  // On the arc that has fewest.
+  std::size_t seats_that(const std::function<bool(const NodeId&, Arc)>& hold) const {
+    std::size_t fewest = ring()->width();
+    for (std::size_t index = 0; index < ring()->arcs(); ++index) {
+      const auto arc = static_cast<Arc>(index);
+      const auto counts = [&](const NodeId& id) { return !silent_.contains(id) && hold(id, arc); };
+      fewest = std::min<std::size_t>(fewest, std::ranges::count_if(ring()->seats(arc), counts));
+    }
+    return fewest;
+  }
+  std::size_t sure_seats() const {
+    return seats_that([this](const NodeId& id, Arc arc) { return is_sure(id, arc); });
+  }
+  std::size_t storing_seats() const {
+    return seats_that([this](const NodeId& id, Arc) { return !cannot_store_.contains(id); });
+  }
+  void expect_rest() {
+    const Digest before = ring()->digest();
+    run(70s);
+    EXPECT_TRUE(ring()->digest() == before);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Rules, FullDirectories, testing::Range(0, 8));
+
+TEST_P(FullDirectories, FourOfEightLeaveEverySeatSure) {
+  fill(found_and_pick(8, 4));
+  run(90s);
+  EXPECT_EQ(sure_seats(), 7U);
+  expect_rest();
+}
+
+TEST_P(FullDirectories, SoDoTwo) {
+  fill(found_and_pick(8, 2));
+  run(90s);
+  EXPECT_EQ(sure_seats(), 7U);
+  EXPECT_EQ(storing_seats(), 6U);
+  expect_rest();
+}
+
+TEST_P(FullDirectories, ThreeOfEightLeaveEveryArcAWriteQuorum) {
+  fill(found_and_pick(8, 3));
+  run(90s);
+  EXPECT_EQ(sure_seats(), 7U);
+  EXPECT_EQ(storing_seats(), 5U);
+  expect_rest();
+}
+
+TEST_P(FullDirectories, FourOfTwelveLoseEverySeat) {
+  fill(found_and_pick(12, 4));
+  run(90s);
+  EXPECT_EQ(storing_seats(), 7U);
+}
+
+TEST_P(FullDirectories, ThoseThatJoinLaterSucceedThem) {
+  fill(found_and_pick(8, 4));
+  run(90s);
+  found(39);
+  run(90s);
+  EXPECT_EQ(storing_seats(), 7U);
+  expect_rest();
+}
+
+TEST_P(FullDirectories, OneWithALowerIdLeavesTheOnlySpareToADeadSeat) {
+  const auto ids = found_and_pick(8, 2);
+  silent_ = {ids[1]};
+  while (roster().up(ids[1])) run(1s);
+  fill({ids[0]});
+  census_.beat(ids[0], beat_of(ids[0]));
+  run(90s);
+  for (const Arc arc : ring()->arcs_of(ids[1])) EXPECT_FALSE(ring()->sits_on(ids[0], arc));
+  for (const Arc arc : ring()->arcs_of(ids[0])) EXPECT_TRUE(is_sure(ids[0], arc));
+  expect_rest();
+}
+
+TEST_P(FullDirectories, ThoseThatMustStayKeepNoSpareFromADeadSeat) {
+  auto ids = found_and_pick(9, 4);
+  silent_ = {ids.back()};
+  ids.pop_back();
+  fill(ids);
+  run(100s);
+  EXPECT_EQ(storing_seats(), 5U);
+  expect_rest();
+}
+
+// A known issue: the promise is expected to fail.
+TEST_P(FullDirectories, FourInARowOfNineCanLeaveAnArcNoWriteQuorum) {
+  found_and_pick(9, 0);
+  std::vector<NodeId> row = ring()->seats(static_cast<Arc>(GetParam()));
+  row.resize(4);
+  fill(row);
+  run(90s);
+  EXPECT_EQ(sure_seats(), 7U);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(storing_seats(), 5U), "storing_seats");
 }
 
 TEST_F(Rules, NoSeatGoesToARelayThatIsDown) {

@@ -55,6 +55,13 @@ TEST_F(FullDisks, AProcessIsListedOnceItsDiskNamesIt) {
   EXPECT_TRUE(listed(a));
 }
 
+TEST_F(FullDisks, OneThatIsSentNothingFindsOutBeforeItCouldSucceedAnother) {
+  kill_service();
+  fill({a});
+  run(calendar().removal_delay() * 2 / 3);
+  EXPECT_TRUE(directory(a)->health().cannot_store);
+}
+
 TEST(FullDisksOnEveryArc, ThreeOrFourAreReplacedAndFetchesKeepAQuorumMeanwhile) {
   for (std::uint64_t seed = 0; seed < 8; ++seed) {
     Scene scene({.seed = seed});

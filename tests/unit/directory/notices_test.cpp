@@ -73,6 +73,26 @@ TEST_F(Unacknowledged, EvenIfEverySeatRestartsFirst) {
   expect_host_to_pass(lost);
 }
 
+// A known issue: the promise is expected to fail.
+TEST_F(Unacknowledged, OneCanOutlastTheAuditsIfFullSeatsRestart) {
+  die_after(8);
+  const Fetched lost = fetch_and_lose();
+  // Or a spare holder of the revision would succeed a.
+  authorities_work = false;
+  // Before any has found that its disk works again.
+  restart_intact({b, c, d, e, f, g});
+  settle();
+  ASSERT_TRUE(publishes());
+  ASSERT_LT(acknowledged(period()), lost.revision);
+  run_signed(35min);
+  ASSERT_EQ(period(), lost.period);
+  const Seen& again = look_up(
+      {.service = identity.public_key(), .purpose = Lookup::Purpose::kFetch, .floor = lost});
+  ASSERT_EQ(outcome(again), Outcome::kFound);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(again.result->found.revision, acknowledged(period())),
+                          "acknowledged");
+}
+
 TEST_F(Unacknowledged, NoVisitorIsGivenItByTheSeatsThatWereTold) {
   die_after(8);
   fetch_and_lose();

@@ -134,6 +134,7 @@ void World::tick(unsigned count) {
 void World::agree() {
   std::vector<wire::Change> changes;
   std::vector<wire::Change> restarts;
+  std::vector<NodeId> failed;
   for (Node relay = 0; relay < options.relays; ++relay) {
     Machine& machine = nodes_[relay];
     const RelayInfo& line = *roster().find(machine.id);
@@ -146,11 +147,17 @@ void World::agree() {
     if (line.up() ? !repair_.cannot_store(roster(), line.id)
                   : scheduler.wall() < *line.down_since + calendar().removal_delay())
       continue;
+    failed.push_back(line.id);
+  }
+  for (const NodeId& member : failed) {
+    const RelayInfo& line = *roster().find(member);
     for (const RingPtr& ring : roster().rings()) {
       const Arc ours = arc(ring->period()).index;
       if (!ring->sits_on(line.id, ours)) continue;
       std::vector<wire::Wish> wishes;
-      repair_.wish_replacing(roster(), *ring, line.id, wishes);
+      std::vector<NodeId> seats = failed;
+      std::erase_if(seats, [&](const NodeId& id) { return !ring->sits_on(id, ours); });
+      repair_.wish_replacing(roster(), *ring, seats, wishes);
       const auto wished = [&](const wire::Wish& wish) {
         return std::ranges::count(wishes, wish) > 0;
       };
