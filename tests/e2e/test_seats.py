@@ -310,12 +310,15 @@ def test_an_arc_with_three_seats_that_cannot_write_gets_another(lab):
 def test_full_seats_are_not_swapped_for_a_full_spare(lab):
     clocks = SteppedClocks(lab)
     arc = Arc(lab, "--period", f"{period_ending_in(10000)}s")
-    arc.end_service()
     founders = {seat.id for seat in arc.seats}
     others = (relay for relay in arc.network.relays() if relay.id not in founders)
     (spare,) = (relay for relay in others if relay.status()["directory"]["seats"])
     full = [*arc.seats[:3], spare]
     arc.refuse_writes(*full)
+    # The spare is sent nothing, and must find out by itself.
+    with suppress(TimeoutExpired):
+        run("publish", "--state", arc.host.state, timeout=3)
+    arc.host.kill()
     clocks.step(REMOVAL_DELAY * 2 / 3, arc.network)
     eventually(lambda: all("cannot write" in str(relay.status()) for relay in full))
     for _ in range(3):
