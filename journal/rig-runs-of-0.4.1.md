@@ -1,7 +1,7 @@
 # The rig's long runs for 0.4.1
 
-All had seed 1 and their limits unchanged, and were of 30b45787 unless a row says otherwise. Each had some CPUs of an AMD EPYC virtual machine with 32, whose load from other work was 60 to 150.
-That was not room to spare for `promises` or the floods. The switch was 2 to 15 ms late in all but the run with no flood, so take no wait here for a measurement.
+All had seed 1 and their limits unchanged, and were of 30b45787 unless a row says otherwise. Each had some CPUs of an AMD EPYC virtual machine with 32, whose load from other work had a median of 60 to 150.
+That was not room to spare for `promises` or the floods. The switch was 1 to 15 ms late in all but the run with no flood, so take no wait here for a measurement.
 
 | Run | CPUs | The rig's longest lag | Result |
 |---|---|---|---|
@@ -12,6 +12,7 @@ That was not room to spare for `promises` or the floods. The switch was 2 to 15 
 | `flood`, with no case and so no flood | 4 | 0.003 s | Passed |
 | `soak` | 2 | | [The rig stopped](bugs/soak-guests-share-a-name.md) after 8 minutes |
 | `soak` | 2 | | We stopped it after 14, when it had shown [a leak](bugs/links-to-frozen-relays-never-close.md) |
+| `soak`, with that leak mended | 2, shared with the run above for 6 minutes | 0.06 s | [Passed](../docs/soak.md#the-result). A host's rise of 0.26 MiB at fef29de0 did not recur, and is not traced |
 
 ## `churn`
 

@@ -100,7 +100,7 @@ reached 62, so 14% of visits were `overloaded`, and we stopped it after about 22
 
 ## The run that passed
 
-This is the detail behind [soak.md](../docs/soak.md), as it stood shortly before 0.4.0.
+This is what [soak.md](../docs/soak.md) gave shortly before 0.4.0.
 
 **The soak passes.** This is one run at commit 8398fcd, on 2 AMD EPYC virtual CPUs that another soak shared for half of it.
 All 90,804 visits, 8,963 streams and 17,976 misses went as they should, through 295 changes, and no daemon
