@@ -76,6 +76,7 @@ void Lender::lend(const Json& request, const Reply& reply) {
     reply.send(terms);
   }));
   daemon_.loop().hold_disk(true);
+  host_.loop_commons()->lent_at = daemon_.loop().now();
   host_.loop_commons()->lent = true;
   reply.on_hangup(loan_.guard([this, reply] { take_back(reply); }));
 }

@@ -79,6 +79,7 @@ class LoopCommons {
 
   // Another process has the state folder, for now or for good.
   std::atomic<bool> lent = false;
+  std::atomic<Time> lent_at;
   // One that this has replaced still drains, with visitors that no record here counts.
   std::atomic<bool> has_predecessor = false;
 

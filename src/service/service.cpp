@@ -70,6 +70,9 @@ Service::Service(HostCommons& commons, const Identity& identity, const ServiceCo
   admitted_ = membership_.readers();
   sessions_.set_clients(admitted_);
   membership_.further_loops = std::bind_front(further_loops, commons.host_id, key());
+  siblings_.lent_at = [this] {
+    return loops().lent ? std::optional(loops().lent_at.load()) : std::nullopt;
+  };
   siblings_.on_change = [this] { follow_membership(); };
   siblings_.on_found = [this](const Fetched& found) {
     note_publisher(found.contents());

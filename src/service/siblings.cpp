@@ -157,8 +157,16 @@ Time Siblings::synced_with(const InstanceId& id) const {
   return std::max(found->second.synced, found->second.unanswered ? looked_ : Time::min());
 }
 
+// With no other process to ask, only the directories can bring what a successor has revoked.
+std::optional<Time> Siblings::synced_with_unmet_successor() const {
+  const auto since = lent_at();
+  const auto is_own = [](const auto& held) { return held.second.is_own_loop; };
+  if (!since || !std::ranges::all_of(membership_.siblings(), is_own)) return std::nullopt;
+  return std::max(*since, looked_);
+}
+
 Time Siblings::lease_start() const {
-  Time start = now();
+  Time start = synced_with_unmet_successor().value_or(now());
   for (const auto& [id, sibling] : membership_.siblings()) start = std::min(start, synced_with(id));
   return start;
 }
@@ -174,7 +182,9 @@ bool Siblings::holds_lease() {
 
 void Siblings::renew_lease() {
   lease_wants_lookup_ = false;
-  if (!keeps_lease() || membership_.siblings().empty()) return;
+  const auto unmet = synced_with_unmet_successor();
+  if (!keeps_lease() || (membership_.siblings().empty() && !unmet)) return;
+  lease_wants_lookup_ = unmet && *unmet <= now() - kLease / 2;
   if (!renewal_.running()) renewal_.start(kLease / 12, [this] { review(); });
   for (const auto& [id, sibling] : membership_.siblings()) {
     const Time synced = synced_with(id);

@@ -43,6 +43,8 @@ class Siblings {
   // unconfirmed, or their leases have run out. It gets whether a directory answered.
   void await_confirmations(std::function<void(bool has_looked)> done);
 
+  // Since when a successor has had this process's state folder, if one has.
+  std::function<std::optional<Time>()> lent_at = [] { return std::nullopt; };
   // The membership may have changed.
   Callback<> on_change;
   // A lookup has found this, and the membership has merged it.
@@ -86,6 +88,7 @@ class Siblings {
   void watch(bool hurried);
   void seek_original();
   void note_heard(const InstanceId& id);
+  std::optional<Time> synced_with_unmet_successor() const;
   bool is_lookup_needed() const;
   void seek_confirmations();
   void answer_waiters();

@@ -12,7 +12,7 @@ from harness import Host, echo, eventually, known_issue, promised, read_exactly,
 from harness.replicas import Origin, Replicas, service_of, serving, visit
 from harness.valves import Valve
 from test_guide_developer import Control, empty_host
-from test_replace import in_place
+from test_replace import has_borrowed, in_place
 
 
 @pytest.fixture
@@ -341,10 +341,38 @@ def test_revoke_outlasts_the_lease_of_a_replaced_process_that_has_paused(lab, si
     stream = lab.enter_context(client.connect(site.address, 80))
     new = site.replace(old, "b", "--private")
     in_place(new)
+    begin_request(stream)
+    old.pause()
+    assert_revoked_when_it_wakes(site, old, new, stream)
+
+
+@pytest.mark.parametrize("was_private", [False, True])
+def test_revoke_holds_for_a_process_that_paused_as_it_was_replaced(lab, site, client, was_private):
+    key, valve = key_of(site, client.state), Valve(lab)
+    old = site.start("a", "--drain=120s", *["--private"] * was_private)
+    assert old.address
+    if was_private:
+        change(old, "allow", "alice", key)
+    stream = lab.enter_context(client.connect(site.address, 80))
+    begin_request(stream)
+    # So that the two cannot meet first.
+    valve.hold()
+    new = site.replace(old, "b", "--private", *valve.flags)
+    has_borrowed(new, old)
+    old.pause()
+    valve.release()
+    in_place(new)
+    change(new, "allow", "alice", key)
+    assert_revoked_when_it_wakes(site, old, new, stream)
+
+
+def begin_request(stream):
     for byte in b"GET ":
         stream.sendall(bytes([byte]))
         time.sleep(0.2)
-    old.pause()
+
+
+def assert_revoked_when_it_wakes(site, old, new, stream):
     eventually(lambda: change(new, "revoke", "alice", status=None).returncode == 0)
     with pytest.raises(ConnectionError):
         try:
