@@ -6,6 +6,7 @@ import shutil
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import pytest
 from harness import Host, echo, eventually, known_issue, promised, read_exactly, run
@@ -341,38 +342,10 @@ def test_revoke_outlasts_the_lease_of_a_replaced_process_that_has_paused(lab, si
     stream = lab.enter_context(client.connect(site.address, 80))
     new = site.replace(old, "b", "--private")
     in_place(new)
-    begin_request(stream)
-    old.pause()
-    assert_revoked_when_it_wakes(site, old, new, stream)
-
-
-@pytest.mark.parametrize("was_private", [False, True])
-def test_revoke_holds_for_a_process_that_paused_as_it_was_replaced(lab, site, client, was_private):
-    key, valve = key_of(site, client.state), Valve(lab)
-    old = site.start("a", "--drain=120s", *["--private"] * was_private)
-    assert old.address
-    if was_private:
-        change(old, "allow", "alice", key)
-    stream = lab.enter_context(client.connect(site.address, 80))
-    begin_request(stream)
-    # So that the two cannot meet first.
-    valve.hold()
-    new = site.replace(old, "b", "--private", *valve.flags)
-    has_borrowed(new, old)
-    old.pause()
-    valve.release()
-    in_place(new)
-    change(new, "allow", "alice", key)
-    assert_revoked_when_it_wakes(site, old, new, stream)
-
-
-def begin_request(stream):
     for byte in b"GET ":
         stream.sendall(bytes([byte]))
         time.sleep(0.2)
-
-
-def assert_revoked_when_it_wakes(site, old, new, stream):
+    old.pause()
     eventually(lambda: change(new, "revoke", "alice", status=None).returncode == 0)
     with pytest.raises(ConnectionError):
         try:
@@ -383,6 +356,54 @@ def assert_revoked_when_it_wakes(site, old, new, stream):
         stream.settimeout(90)
         stream.recv(1)
     assert not site.origins["a"].paths.total()
+
+
+def passed_after_revoke(lab, site, client, was_private):
+    """What the backend gets of a late write, through a process that paused as it was replaced."""
+    got = []
+
+    def keep_and_echo(stream):
+        while block := stream.recv(99):
+            got.append(block)
+            stream.sendall(block)
+
+    port = f"--port=7={lab.backend(keep_and_echo).target}"
+    key, valve = key_of(site, client.state), Valve(lab)
+    old = site.start("a", port, *["--private"] * was_private)
+    assert old.address
+    if was_private:
+        change(old, "allow", "alice", key)
+    stream = lab.enter_context(client.connect(site.address, 7))
+    stream.sendall(b"1")
+    assert stream.recv(1) == b"1"
+    # So that the two cannot meet first.
+    valve.hold()
+    new = site.replace(old, "b", port, "--private", *valve.flags)
+    has_borrowed(new, old)
+    old.pause()
+    valve.release()
+    in_place(new)
+    eventually(lambda: len(service_of(new)["instances"]) == 1, "it to give up on the old one")
+    if not was_private:
+        change(new, "allow", "alice", key)
+    eventually(lambda: change(new, "revoke", "alice", status=None).returncode == 0)
+    with suppress(ConnectionError):
+        stream.sendall(b"late")
+    time.sleep(0.3)
+    old.resume()
+    old.wait()
+    return got[1:]
+
+
+def test_revoke_holds_for_a_process_that_paused_before_it_met_its_successor(lab, site, client):
+    assert not passed_after_revoke(lab, site, client, was_private=True)
+
+
+@known_issue
+def test_revoke_holds_for_a_public_process_that_paused_as_it_was_replaced(lab, site, client):
+    late = passed_after_revoke(lab, site, client, was_private=False)
+    with promised():
+        assert not late
 
 
 def test_a_replaced_process_makes_no_private_service_public_again(lab, network, site, client):

@@ -212,6 +212,18 @@ TEST_F(MembershipTest, AHostThatIsLongGoneIsUnconfirmedUntilItIsForgotten) {
   EXPECT_TRUE(first.unconfirmed().empty());
 }
 
+// A known issue: the promise is expected to fail.
+TEST_F(MembershipTest, AReplacedStandbyThatLeftUnheardCanStayUnconfirmed) {
+  start(kPlain);
+  const Membership& old = start(kStandby, 7);
+  Membership& successor = start(kStandby, 7);
+  silent.insert(&old);
+  watch(successor, old);
+  set_revoked(successor, {{1}}, true, now);
+  settle();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(successor.unconfirmed().empty()), "unconfirmed");
+}
+
 TEST_F(MembershipTest, AnEndedLoopIsUnconfirmedOnlyUntilItsHostHasConfirmed) {
   Membership& own = start(kShared);
   const Membership& loop = start(kShared, 8);
