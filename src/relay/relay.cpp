@@ -72,6 +72,7 @@ Relay::Relay(Loop& loop, const Options& options)
                [this] { return load_.report(own_class(), loop_.now(), links_.traffic().sent); }}),
       seen_(roster_.current()),
       subscription_(roster_.subscribe([this] { probe_down_or_restarted(); })) {
+  roster_.store_with_seats();
   follower_.on_leap = [this](const Chain& left) { leap_check_.begin(left); };
   intro_point_.leases().spread = [this] { return idle_spread(*roster_.current()); };
   intro_point_.leases().refusals = [this] { return switchboard_.refused(); };

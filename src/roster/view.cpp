@@ -23,6 +23,16 @@ std::optional<Period> newest_ring(const Roster& roster) {
   return roster.rings().back()->record().period;
 }
 
+// Who holds each seat, and where the holders may be.
+Bytes seats_and_addresses(const Roster& roster) {
+  wire::Writer writer;
+  for (const RingPtr& ring : roster.rings()) writer.put(ring->digest());
+  for (const RelayInfo& relay : roster.relays()) {
+    if (relay.relay_class == RelayClass::kVisible) writer.put(relay.addresses);
+  }
+  return std::move(writer).finish();
+}
+
 struct StoredRoster {
   static constexpr std::string_view kFormat = "roster 4";
   NetworkClock::Memory clock;
@@ -312,9 +322,14 @@ void RosterView::write_soon() {
 // A new ring is kept at once. A directory that came back without it could neither serve what it
 // had acknowledged there nor help others catch up, until it had heard from an authority.
 // So is the time when a period expires, or a crash would bring that period back.
-// So are a fork and a recovery, or a restart would undo them.
+// So are a fork, a recovery and a motion, or a restart would undo them.
+// Seats catch up only with those that agree on the arc's holders, and that they can find.
 RosterView::Milestones RosterView::milestones() const {
-  return {newest_ring(*roster_), oldest_by_estimate(), epoch_of(chain_->rank()), forked()};
+  Milestones all{newest_ring(*roster_), oldest_by_estimate(), epoch_of(chain_->rank()), forked()};
+  const auto& carried = roster_->state().carried;
+  if (!carried.empty()) all.last_motion = carried.back().height;
+  if (stores_seats_) all.seats = seats_and_addresses(*roster_);
+  return all;
 }
 
 void RosterView::tick() {

@@ -113,7 +113,9 @@ class RosterView {
   // Returns once the roster is on disk, or false if the disk refuses. It is also stored with
   // each new ring, every few minutes, and on destruction.
   [[nodiscard]] bool store();
-  // The same without waiting. It shows in `stored_rank` before any later write has ended.
+  // From now on it is also stored whenever a seat changes hands or a directory moves.
+  void store_with_seats() { stores_seats_ = true; }
+  // As `store`, without waiting. It shows in `stored_rank` before any later write has ended.
   void store_soon() {
     if (chain_->rank() != stored_rank_) write_soon();
   }
@@ -129,6 +131,8 @@ class RosterView {
     Period oldest_unexpired{};
     Height epoch = 0;
     bool forked = false;
+    Height last_motion = 0;
+    Bytes seats;
     bool operator==(const Milestones&) const = default;
   };
 
@@ -158,6 +162,7 @@ class RosterView {
   std::pair<std::vector<Period>, std::vector<Period>> periods_in_use_;
   std::optional<WallTime> awaited_time_;
   std::optional<std::string> logged_need_;
+  bool stores_seats_ = false;
   bool changed_ = false;
   bool fork_noted_ = false;
   bool found_other_network_ = false;

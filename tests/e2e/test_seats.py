@@ -332,7 +332,6 @@ def test_full_seats_are_not_swapped_for_a_full_spare(lab):
     arc.refuse_writes(*full, refuse=False)
 
 
-@known_issue
 def test_seats_that_crash_just_after_a_replacement_need_no_authority(lab):
     clocks = SteppedClocks(lab)
     arc = Arc(lab, "--period", f"{period_ending_in(10000)}s")
@@ -349,8 +348,7 @@ def test_seats_that_crash_just_after_a_replacement_need_no_authority(lab):
     arc.expect_descriptor()
     arc.network.kill(*living)
     arc.network.start(*living)
-    with promised():
-        arc.expect_descriptor()
+    arc.expect_descriptor()
 
 
 def publish_without_quorum(arc):

@@ -156,6 +156,25 @@ TEST_F(View, EachNewRingOutlivesACrash) {
   EXPECT_TRUE(RosterView(clock_, network_.file, state_.path())->ring(after(1)));
 }
 
+TEST_F(View, ARelayStoresEachChangeOfSeatsOrOfTheirAddresses) {
+  start();
+  view_->store_with_seats();
+  RelayInfo relay = network_.chain.roster()->relays()[1];
+  relay.relay_class = RelayClass::kVisible;
+  const auto outlives_crash = [&](const wire::Change& change) {
+    entry_after(1s, {change});
+    clock_.advance(0s);
+    return RosterView(clock_, network_.file, state_.path())->height() == (*view_)->height();
+  };
+  entry_after(1s, {relay});
+  const RingPtr ring = (*view_)->ring(kFirst);
+  EXPECT_TRUE(outlives_crash(wire::ReplaceSeats{kFirst, ring->seats(0)[0], {0}}));
+  EXPECT_TRUE(outlives_crash(wire::RemoveMembers{kFirst, {ring->seats(0)[0]}}));
+  relay.addresses = {loopback(77)};
+  EXPECT_TRUE(outlives_crash(relay));
+  EXPECT_FALSE(outlives_crash(wire::MarkDown{relay.id}));
+}
+
 TEST_F(View, ACrashBringsNoExpiredPeriodBack) {
   start();
   fetch();
