@@ -190,3 +190,16 @@ With plain sockets, that rule and a keep-alive every 2 s, the reset came after 1
 It is a weak test of errors. No visit was `overloaded`, and four rules had under ten cases. After seeing hits, the tester also excused 2 `GET`s that were told `busy` but arrived, 9 streams that were slow or whose progress
 was not recorded, 4 streams of a frozen host, 3 fetches with over two seats out, a starting standby's publish, and the visits of a node that was emptied while the authorities were dead.
 It did not judge publishes during faults, of which 63 of 903 failed or took over 10 s.
+
+## A third checker
+
+Another model tester recorded twelve runs of 30b45787 on three cores, through ten ways in, with over 600 revocations. Four early runs had errors in the harness, and some were starved. In the last two, each of its 68 rules caught a planted violation.
+It found [early data that fails at a hand-over](bugs/early-visit-fails-in-restart.md), [an old answer to `publish`](bugs/publish-at-rollover-gives-old-revision.md), [a shared host's false trouble](bugs/shared-host-unhealthy-after-audit.md) and [a false `unconfirmed`](bugs/revoke-waits-for-replaced-standby.md).
+
+It allowed a dead host's error 15 s. After false alarms the tester narrowed three rules: unnamed seats may be out, a host that has lost three guards may draw another, and an early request may fail within 10 s of `network changed`.
+It had no liars, full disks, thin lines or overload.
+
+## An upgrade under load
+
+A third model tester upgraded 0.4.0 to 30b45787 one node at a time: 4 authorities, 24 relays, 3 hosts and 4 clients, with private services, a revocation, the start of `fixes1` and superseded keys.
+In four runs, across 14 rollovers, none of 36,883 visits, 1,333 streams or 2,007 fetches failed. The 48 tests of 0.4.0's guides passed, once one expected the new `NAME.hosts`.

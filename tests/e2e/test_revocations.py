@@ -373,9 +373,12 @@ def passed_after_revoke(lab, site, client, was_private):
     assert old.address
     if was_private:
         change(old, "allow", "alice", key)
-    stream = lab.enter_context(client.connect(site.address, 7))
-    stream.sendall(b"1")
-    assert stream.recv(1) == b"1"
+    # Points give a busy host up sooner, before its streams' circuits end.
+    for number in range(12):
+        stream = lab.enter_context(client.connect(site.address, 7, f"busy{number}"))
+        stream.sendall(b"1")
+        assert stream.recv(1) == b"1"
+    got.clear()
     # So that the two cannot meet first.
     valve.hold()
     new = site.replace(old, "b", port, "--private", *valve.flags)
@@ -392,7 +395,7 @@ def passed_after_revoke(lab, site, client, was_private):
     time.sleep(0.3)
     old.resume()
     old.wait()
-    return got[1:]
+    return got
 
 
 def test_revoke_holds_for_a_process_that_paused_before_it_met_its_successor(lab, site, client):
