@@ -373,19 +373,20 @@ def passed_after_revoke(lab, site, client, was_private):
     assert old.address
     if was_private:
         change(old, "allow", "alice", key)
-    # Points give a busy host up sooner, before its streams' circuits end.
-    for number in range(12):
-        stream = lab.enter_context(client.connect(site.address, 7, f"busy{number}"))
-        stream.sendall(b"1")
-        assert stream.recv(1) == b"1"
+    stream = lab.enter_context(client.connect(site.address, 7))
+    stream.sendall(b"1")
+    assert stream.recv(1) == b"1"
     got.clear()
+    control = old.state / "control.sock"
+    former = control.stat().st_ino
     # So that the two cannot meet first.
     valve.hold()
     new = site.replace(old, "b", port, "--private", *valve.flags)
     has_borrowed(new, old)
     old.pause()
     valve.release()
-    in_place(new)
+    # A `status` that met the paused one would wait until its circuits had ended.
+    eventually(lambda: control.stat().st_ino != former, "the new process to take its place")
     eventually(lambda: len(service_of(new)["instances"]) == 1, "it to give up on the old one")
     if not was_private:
         change(new, "allow", "alice", key)
