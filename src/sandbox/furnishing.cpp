@@ -31,6 +31,7 @@ route add local {visitors} dev lo
 rule add ipproto udp dport 53 table 53
 route add default dev lo src 127.0.0.1 table 53
 END
+ip -6 route add local {ipv6_visitors} dev lo 2> /dev/null || : the kernel may have no IPv6
 nft -f - <<END
 table ip lanternhouse {{
   chain note_user {{
@@ -109,11 +110,18 @@ Endpoint visitor_address(std::uint32_t number) {
   return address;
 }
 
+Endpoint as_6to4(const Endpoint& visitor) {
+  Endpoint address{.ip = {0x20, 0x02}};
+  std::ranges::copy(ByteSpan(visitor.ip).last(4), MutableBytes(address.ip).subspan(2).begin());
+  address.ip.back() = 1;
+  return address;
+}
+
 void lay_routes(const Enclosure& enclosure, std::uint16_t name_port, std::uint16_t stream_port) {
-  const std::string script =
-      fmt::format(kRoutes, fmt::arg("names", AddressBook::kNetwork),
-                  fmt::arg("visitors", kVisitorsNetwork), fmt::arg("name_port", name_port),
-                  fmt::arg("stream_port", stream_port), fmt::arg("note_user", note_user()));
+  const std::string script = fmt::format(
+      kRoutes, fmt::arg("names", AddressBook::kNetwork), fmt::arg("visitors", kVisitorsNetwork),
+      fmt::arg("ipv6_visitors", kVisitorsIpv6Network), fmt::arg("name_port", name_port),
+      fmt::arg("stream_port", stream_port), fmt::arg("note_user", note_user()));
   enclosure.administer([&] {
     hand_down_capability(CAP_NET_ADMIN);
     setenv("PATH", "/usr/sbin:/usr/bin:/sbin:/bin", 1);

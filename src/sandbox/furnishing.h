@@ -12,6 +12,11 @@ inline constexpr std::chrono::seconds kRedirectionRefresh = 8h;
 inline constexpr std::string_view kVisitorsNetwork = "100.64.0.0/10";
 // The address there that ends in the same 22 bits.
 Endpoint visitor_address(std::uint32_t number);
+// The same network in its 6to4 form, for a server that has only IPv6. Servers trust ::1 and often
+// fc00::/7, and count a whole /64 as one caller.
+inline constexpr std::string_view kVisitorsIpv6Network = "2002:6440::/26";
+// A visitor's address there. Only a socket with IP_FREEBIND can bind it.
+Endpoint as_6to4(const Endpoint& visitor);
 
 // Sends every DNS question to `name_port` of its loopback, and every connection to one of an
 // AddressBook's addresses to `stream_port`. There is no other route. Throws Error.

@@ -45,8 +45,7 @@ bool is_hidden(const Path& path) { return path.string().starts_with("/run/"); }
 std::map<Path, std::string> substitutes() {
   std::map<Path, std::string> files{
       {"/etc/hostname", fmt::format("{}\n", kHostName)},
-      // A server that took ::1 for localhost could not be published.
-      {"/etc/hosts", "127.0.0.1 localhost\n::1 ip6-localhost ip6-loopback\n"},
+      {"/etc/hosts", "127.0.0.1 localhost\n::1 localhost ip6-localhost ip6-loopback\n"},
       {"/etc/nsswitch.conf", name_sources()},
       // A name can wait a minute for its list.
       {"/etc/resolv.conf", "nameserver 127.0.0.1\noptions timeout:30 attempts:5\n"}};

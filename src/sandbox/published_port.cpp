@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "base/log.h"
 #include "door/addresses.h"
+#include "runtime/raw_address.h"
 #include "runtime/system_socket.h"
 #include "sandbox/furnishing.h"
 #include "sandbox/host_pipe.h"
@@ -14,8 +15,6 @@ namespace {
 
 constexpr Duration kLookEvery = 100ms;
 constexpr Duration kLookForRoomEvery = 5ms;
-// A server may open its two listeners one after the other.
-constexpr Duration kPatienceForIpv4 = 10 * kLookEvery;
 // Or any visitor could keep a server that has ended from being started again.
 constexpr Duration kLongestStall = 60s;
 // For the kernel to give up all that the program left in a socket.
@@ -92,32 +91,26 @@ Fate PublishedPort::hand_over(const Path& state) {
   return dropped_any_ ? Fate::kLost : fate;
 }
 
+// A server that listens on `localhost` may take either address.
+bool PublishedPort::find_program() {
+  for (Endpoint address : {any_loopback_port(), *Endpoint::parse("[::1]:0")}) {
+    address.port = inside_.port;
+    if (!is_listening(diagnostics_.get(), address)) continue;
+    inside_ = address;
+    return true;
+  }
+  return false;
+}
+
 void PublishedPort::follow() {
   next_look_.start(kLookEvery, [this] { follow(); });
-  if (!is_listening(diagnostics_.get(), inside_)) {
-    warn_of_ipv6();
-    return listener_->stop_listening();
-  }
-  only_ipv6_ = {};
+  if (!find_program()) return listener_->stop_listening();
   try {
     listener_->listen_again();
     warned_ = false;
   } catch (const Error& error) {
     if (!std::exchange(warned_, true)) log::warning("{}", error.what());
   }
-}
-
-// To dial ::1 would make every visitor a local caller, whom servers trust.
-void PublishedPort::warn_of_ipv6() {
-  Endpoint other{.port = inside_.port};
-  other.ip.back() = 1;
-  if (!is_listening(diagnostics_.get(), other)) return;
-  only_ipv6_ += kLookEvery;
-  if (only_ipv6_ != kPatienceForIpv4) return;
-  log::warning(
-      "port {} is not published, since the program listens there only over IPv6; have it listen on "
-      "127.0.0.1",
-      inside_.port);
 }
 
 void PublishedPort::admit(std::unique_ptr<Socket> socket) {
@@ -149,6 +142,7 @@ bool PublishedPort::backlog_has_room() {
   for (Visit& visit : visits_) {
     if (left == 0) break;
     if (visit.reached_backlog || visit.pump->passed(Splice::kNear) == 0) continue;
+    if (visit.source.is_v4() != inside_.is_v4()) continue;
     visit.reached_backlog = !is_half_open(diagnostics_.get(), inside_, visit.source);
     if (!visit.reached_backlog) --left;
   }
@@ -159,13 +153,19 @@ bool PublishedPort::backlog_has_room() {
 // caller alone, and the program never hears of them.
 void PublishedPort::dial_next() {
   if (waiting_.empty() || waiting_.front().dialling) return;
+  // A server may open its two listeners one after the other.
+  if (!inside_.is_v4()) find_program();
   if (!backlog_has_room()) {
     return next_dial_.start(kLookForRoomEvery, [this] { dial_next(); });
   }
   Visit& visit = waiting_.front();
-  visit.dialling =
-      dial_on(loop_, enclosure_.open_socket(AF_INET, SOCK_STREAM), inside_, visit.source, readers_)
-          ->finish([this](std::error_code error) { join(error); });
+  const int opened = enclosure_.open_socket(inside_.is_v4() ? AF_INET : AF_INET6, SOCK_STREAM);
+  if (!inside_.is_v4()) {
+    visit.source = as_6to4(visit.source);
+    set_option(opened, IPPROTO_IP, IP_FREEBIND, 1);
+  }
+  visit.dialling = dial_on(loop_, opened, inside_, visit.source, readers_)
+                       ->finish([this](std::error_code error) { join(error); });
 }
 
 void PublishedPort::join(std::error_code error) {

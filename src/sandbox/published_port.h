@@ -34,8 +34,8 @@ class PublishedPort {
  private:
   struct Visit;
   void keep_for_client(Visit& visit);
+  bool find_program();
   void follow();
-  void warn_of_ipv6();
   void admit(std::unique_ptr<Socket> socket);
   bool backlog_has_room();
   void dial_next();
@@ -43,6 +43,7 @@ class PublishedPort {
 
   SystemLoop& loop_;
   const Enclosure& enclosure_;
+  // The loopback address at which the program was last seen to listen.
   Endpoint inside_;
   Random random_;
   // Asks about the sockets inside. It is opened once, since files may run out.
@@ -56,8 +57,6 @@ class PublishedPort {
   std::size_t room_ = AnswerFinisher::kMostBytes;
   std::unique_ptr<HeldPort> listener_;
   bool warned_ = false;
-  // How long the program has listened over IPv6 alone.
-  Duration only_ipv6_{};
   Timer next_look_{loop_};
   Timer next_dial_{loop_};
 };

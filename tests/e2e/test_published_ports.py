@@ -381,6 +381,40 @@ while True:
     assert host.recv(1) == b"!"
 
 
+@pytest.mark.parametrize(
+    "listens, callers",
+    [
+        ("::1", ["2002:6441:203::1", "2002:6441:204::1"]),
+        ("127.0.0.1 ::1", ["100.65.2.3", "100.65.2.4"]),
+    ],
+    ids=["ipv6", "both"],
+)
+def test_a_server_on_ipv6_loopback_is_published_to_callers_who_are_not_local(
+    lab, client, listens, callers
+):
+    server = """
+import select, socket, sys
+listeners = [
+    socket.create_server((each, 7), family=socket.AF_INET6 if ":" in each else socket.AF_INET)
+    for each in sys.argv[1:]
+]
+while True:
+    stream, caller = select.select(listeners, [], [])[0][0].accept()
+    with stream:
+        stream.sendall(stream.recv(1) + caller[0].encode())
+"""
+    place = ("127.0.0.1", lab.port())
+    program = [sys.executable, "-c", server, *listens.split()]
+    command(lab, client, "run", "--publish", f"7=127.0.0.1:{place[1]}", "--", *program)
+    for session, caller in zip(["127.1.2.3", "127.1.2.4"], callers):
+        host = lab.enter_context(socket.socket())
+        host.bind((session, 0))
+        eventually(lambda: host.connect_ex(place) == 0, "the published port")
+        host.settimeout(PATIENCE)
+        host.sendall(b"?")
+        assert read_all(host).decode() == "?" + caller
+
+
 @known_issue
 def test_a_crowd_does_not_overflow_a_published_server_that_defers_accepts(lab, client):
     """Those whom its kernel drops wait for TCP to try again, at ever longer gaps."""

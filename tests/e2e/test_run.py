@@ -393,16 +393,15 @@ while True:
         assert visitor.recv(1) == b"?"
 
 
-def test_run_says_why_a_server_with_only_ipv6_is_not_published(lab, client):
-    server = """
-import socket
-listener = socket.create_server(("::1", 25), family=socket.AF_INET6)
-input()
-"""
-    words = ["--publish", f"25=127.0.0.1:{lab.port()}", "--", *python(server)]
-    program = start(lab, client, *words, stderr=subprocess.PIPE)
-    assert select.select([program.stderr], [], [], PATIENCE)[0]
-    assert "only over IPv6" in program.stderr.readline()
+@pytest.mark.parametrize("address", ["127.0.0.1", "::1"])
+def test_localhost_leads_to_either_loopback_address(client, address):
+    script = """
+        import socket, sys
+        family = socket.AF_INET6 if ":" in sys.argv[1] else socket.AF_INET
+        listener = socket.create_server((sys.argv[1], 25), family=family)
+        print(socket.create_connection(("localhost", 25)).getpeername()[0])
+    """
+    assert inside(client, *python(script, address)).stdout.split() == [address]
 
 
 def test_connect_inside_run_says_why_it_cannot_work(lab, network, client):
