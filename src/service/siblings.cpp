@@ -175,7 +175,7 @@ bool Siblings::keeps_lease() const { return lease_asked_ > now() - kLeaseKept; }
 
 bool Siblings::holds_lease() {
   if (!membership_.is_private()) return true;
-  if (!keeps_lease()) review_soon();
+  if (!keeps_lease() || (lent_at() && !renewal_.running())) review_soon();
   lease_asked_ = now();
   return lease_start() > now() - kLease;
 }
