@@ -129,6 +129,7 @@ class Tenure {
                  .needs_restart = [&] { return arguments.needs_restart(Reloadable::options()); },
                  .next_state = [&] { return arguments.reread()["state"].path(); }}) {
     lender_.on_replaced = [this] {
+      predecessors_.give_place();
       if (metrics_) metrics_->stop_accepting();
     };
     lender_.on_superseded = std::bind_front(&HostControl::end_superseded, &control);

@@ -113,7 +113,10 @@ void Lender::answer_successors(const Reply& borrower) {
     on_superseded(*name);
   });
   handle("removed", {"address"}, [this](const Json& news) {
-    if (const auto name = name_at(host_, news.at("address"))) on_superseded(*name);
+    const auto name = name_at(host_, news.at("address"));
+    if (!name) return;
+    log::info("a newer process has removed a service, so that ends here");
+    on_superseded(*name);
   });
   for (const char* command : {"sleep", "wake", "network-changed"})
     handle(command, {}, [this, command](const Json& /*news*/) { on_network_request(command); });

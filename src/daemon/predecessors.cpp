@@ -87,6 +87,7 @@ void Predecessors::tell_access(const std::string& name) {
 }
 
 void Predecessors::tell(const Json& news) {
+  if (replaced_) return;
   for (Contact& process : processes_) process.unsent.push_back(news);
   if (older_) for_older_.push_back(news);
   flush();

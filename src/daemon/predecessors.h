@@ -30,6 +30,8 @@ class Predecessors {
   // Before that, a signal to one of 0.4.0 would tell a service manager that the service is
   // stopping.
   void note_lender_left();
+  // Its successor tells them itself, and what ends a service here may leave it standing there.
+  void give_place() { replaced_ = true; }
   // It waits for `take_place`.
   void tell(const Json& news);
   std::optional<OlderLender>& older() { return older_; }
@@ -54,6 +56,7 @@ class Predecessors {
   std::vector<Json> for_older_;
   bool lender_left_ = false;
   bool in_place_ = false;
+  bool replaced_ = false;
   Timer next_question_{loop_};
   Lifetime lifetime_;
 };

@@ -4,6 +4,7 @@ import os
 import signal
 import subprocess
 import sys
+import time
 from contextlib import suppress
 
 import pytest
@@ -11,22 +12,25 @@ from harness import BINARY, PATIENCE, echo, eventually, run
 from harness.clocks import wrong_by
 from harness.replicas import Origin, Replicas, visit
 from harness.servers import running
+from harness.valves import Valve
 from test_health import host_one_worker, paused_upload, stays_well
-from test_replace import echoes, in_place
+from test_replace import echoes, has_borrowed, in_place
 
 
 class Club:
-    """A service that admits any key, with a stream that its first process carries."""
+    """A service that asks for a key, with a stream that its first process carries."""
 
-    def __init__(self, lab, network, client):
+    def __init__(self, lab, network, client, mode="any-key"):
         self.site = Replicas(lab, network)
         self.config = lab.folder("config") / "host.toml"
         self.table = f'[[service]]\nname = "club"\nports.7 = "{lab.backend(echo).target}"\n'
-        self.admit("any-key")
+        self.admit(mode)
         self.flags = "--config", self.config, "--drain=10m"
         self.first = self.host = self.site.start("a", *self.flags)
         self.address = address = self.host.address_of("club")
         self.key = run("client", "key", address, "--state", client.state).stdout.strip()
+        if mode == "private":
+            run("service", "allow", "club", "alice", self.key, "--state", self.host.state)
         self.stream = lab.enter_context(client.connect(address, 7))
         assert self.is_served()
 
@@ -88,6 +92,48 @@ def test_a_revocation_binds_a_process_that_was_not_private_two_restarts_ago(
     assert club.first.wait() == 0 and not list(club.first.state.glob("replaced-*"))
 
 
+def test_what_ends_a_service_in_one_replaced_process_does_not_end_it_in_an_earlier(
+    lab, network, client
+):
+    club = Club(lab, network, client, "private")
+    clients = club.first.state / "keys/club.clients"
+    set_aside = clients.rename(lab.folder("aside") / "clients")
+    club.admit("any-key")
+    second = club.replace()
+    has_left(club.first)
+    assert echoes(lab.enter_context(client.connect(club.address, 7, "other")))
+    club.replace()
+    # One that had not handed over yet would end before it dropped the service.
+    time.sleep(1.5)
+    set_aside.rename(clients)
+    club.admit("private")
+    assert club.host.ask("reload")["reloaded"]
+    assert second.wait() == 0
+    assert club.is_served()
+
+
+def test_a_private_host_goes_on_while_its_successor_hangs(lab, network, client):
+    club, valve = Club(lab, network, client, "private"), Valve(lab)
+    # A stall would end by itself within a minute.
+    club.stream.settimeout(30)
+
+    def serves_for(seconds):
+        end = time.monotonic() + seconds
+        while time.monotonic() < end:
+            assert club.is_served()
+            time.sleep(0.2)
+
+    # Until it has nothing left to do for the `allow`.
+    serves_for(3)
+    valve.hold()
+    new = club.site.replace(club.first, "a", *club.flags, *valve.flags)
+    has_borrowed(new, club.first)
+    new.pause()
+    serves_for(8)
+    new.kill()
+    assert club.is_served()
+
+
 def test_a_start_after_a_crash_finds_the_process_that_still_drains(lab, network, client):
     club = Club(lab, network, client)
     second = club.replace()
@@ -128,7 +174,7 @@ def test_a_removal_ends_the_streams_of_a_replaced_process(lab, network, client):
     assert club.is_served()
     club.config.write_text("")
     run("reload", "--state", club.host.state)
-    assert club.first.wait() == 0
+    assert club.first.wait() == 0 and "has removed a service" in club.first.log.read_text()
 
 
 def test_a_replaced_process_sleeps_and_wakes_with_its_successor(lab, network, client):

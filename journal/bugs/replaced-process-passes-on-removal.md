@@ -1,0 +1,12 @@
+# A replaced process told earlier ones that a service was removed
+
+**Found by** CI, where `test_later_keys_end_the_streams_of_every_replaced_process[reload]` failed. Under sanitizers and load it failed 12 runs of 120, and `[restart]` 3 of 100.
+
+**How it showed.** The oldest of three processes reset its streams and logged no reason.
+
+**Cause.** The middle one dropped the service on hearing of later keys, and sent `removed` to its own predecessor, as a host in place does. That could arrive before the newest one's `serving`, and `removed` was not logged.
+It could also be wrong. If the first was private, the second not, and the third private again, the first lost streams that it should have kept.
+
+**Fix.** A replaced process passes on no news, since its successor reaches every predecessor itself. `removed` is logged. The test that found it is unchanged.
+
+**Test.** `test_what_ends_a_service_in_one_replaced_process_does_not_end_it_in_an_earlier` failed 8 runs of 10 without the fix.
