@@ -14,3 +14,13 @@ the dead are marked and replaced.
 replacements.
 
 **Test.** `Directory.AFullSeatRejoins*`.
+
+## Why its script could no longer fill the seat
+
+The fault is the script's. It gives one seat 8 KiB, and that seat stops at 5,824 bytes, with 0.4.0 too. From five eighths on its toll has an effort of 11.
+A host pays over 10 only if two directories ask it, or there is no quorum without the one that does. The other six seats are a write quorum, so nobody pays, and the seat never reaches its limit.
+
+| A copy of the script, on real processes | Result |
+|---|---|
+| With 3 KiB, where no toll is over 10 | The seat says that it has reached its limit. After two others crash, the service is acknowledged within a second, in 3 runs of 3 |
+| With 8 KiB, and a service that is new to the seat | After two others crash, its host pays, and is acknowledged within about a second. So it was in both runs in which the service fell on that seat |

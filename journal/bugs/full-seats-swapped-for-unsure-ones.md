@@ -8,7 +8,7 @@
 And a directory learned that its disk was full only when it was sent something.
 
 **Fix.** The authorities plan a ring's replacements together, and [look at the heirs](../../docs/protocol/authority.md#replacing-seats). That replaces the order of ids and the shortest tenure.
-An idle directory tries its store every half removal delay. Entries mean what they did, so 0.4.0 still reads them.
+An idle directory tries its store every half removal delay. Entries mean what they did, so 0.4.0 still reads them. The plan [waits for `fixes1`](mixed-authorities-split-on-dead-seat.md).
 
 **What was tried.** A trial ran the authorities' rules on 10,080 cases: 8 to 16 directories, one to six of them full, and up to two dead. It compared the worst arc with that under the earlier rules.
 
