@@ -315,7 +315,12 @@ void Search::take(const NodeId& id, const std::optional<Bytes>& bytes) {
     if (expired->present > ring().period) asked.present = expired->present;
   }
   const auto* shown = reply ? std::get_if<wire::Shown>(&*reply) : nullptr;
-  if (result_ || telling_ || shown == nullptr) return;
+  if (result_ || shown == nullptr) return;
+  if (telling_) {
+    // The result is fixed, but a seat that holds it is one fewer to tell.
+    if (shown->descriptor == best_bytes_) asked.knows = hint()->digest;
+    return;
+  }
   if (shown->descriptor.empty() || consider(*shown)) {
     asked.standing = shown->standing;
     asked.showed = !shown->descriptor.empty();

@@ -122,6 +122,20 @@ TEST_F(Unacknowledged, SeatsThatAgreeAreToldNothing) {
   EXPECT_EQ(sent[Kind::kGet], 7U);
 }
 
+TEST_F(Unacknowledged, ASeatThatShowsItLateStandsInForOneThatFallsSilent) {
+  block(Kind::kPut, {e});
+  ASSERT_TRUE(publishes());
+  fate = [this, answered = false](const Message& message) mutable {
+    return Fate{.request_lost = message.to == e &&
+                                (message.kind != Kind::kGet || std::exchange(answered, true)),
+                .back = message.to == f || message.to == g ? 200ms : 10ms};
+  };
+  const Seen& seen = fetch();
+  ASSERT_EQ(outcome(seen), Outcome::kFound);
+  EXPECT_EQ(seen.result->found.revision, acknowledged(period()));
+  EXPECT_LT(seen.took, 1s);
+}
+
 TEST(Notices, AFloodOfThemTakesBoundedRoom) {
   ManualScheduler scheduler;
   Disk disk;
