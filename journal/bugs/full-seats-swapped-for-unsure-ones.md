@@ -16,6 +16,7 @@ An idle directory tries its store every half removal delay. Entries mean what th
 |---|---|
 | Remove past at most one full heir | In a smaller trial, four full ones of twelve blocked each other, which the earlier rules had mended |
 | Also remove if all the failed can go (kept) | More sure seats in 2,525 cases, and fewer in none. Rings that never came to rest fell from 2,157 to none |
+| For an arc with no write quorum, also mark the full heirs down, so that the entry passes over them | Four full in a row of nine then left five storing seats on every arc. But in seven cases of eight an arc fell from seven sure seats to five, so one crash would stop its fetches. A mark also takes a working relay out of use |
 
 **Cost.** In 297 of those cases an arc stays without a write quorum, where the earlier rules bought one with sure seats; 26 gain one. All 297 have at least four full directories, and fewer than seven that work.
 An entry cannot name its heir, and a relieved member is next in line again. A directory commits about twice a minute while idle. An heir whose disk fills in the last 35 s before the entry can still get the seat.

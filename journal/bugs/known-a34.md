@@ -41,10 +41,10 @@ If the quorum has no descriptor at all, a fetch says `no_quorum`. It used to giv
 | A restarted host skips 1,000 counts | It passes another host's descriptor unseen, and a second restart meets the same fault |
 | Give the lowest revision that a read quorum allows | With two seats silent, one seat's word must still be taken |
 
-**Cost.** One more round trip for a fetch whose first five seats disagree, as during a publish. If one of those five then falls silent, the fetch takes its whole 25 s. Up to 2 MB of a relay's memory and disk.
+**Cost.** One more round trip for a fetch whose first five seats disagree, as during a publish. If one of those five then falls silent, the fetch takes its whole 25 s, unless [another shows the same](fetch-ignores-late-answers.md). Up to 2 MB of a relay's memory and disk.
 
 **Bounds.** A fetch whose 25 s end while it is telling gives its result anyway, since that is owed. Three of the seats that knew must not all lose the notice before the host returns: by lying, a lost disk, replacement, running 0.4.0, or a flood of 256 other notices.
-A host that was acknowledged *before* the fetch, without ever hearing the one holder, passes the revision at an audit, and those are up to 30 minutes apart. No fetch can avoid that case,
+A host that was acknowledged *before* the fetch, without ever hearing the one holder, passes the revision at an audit, and those are up to 30 minutes apart. Each asks one seat, which may not have been told: with the holder lost and the roster's seats unchanged, 13 of 40 simulated runs took longer, and the worst 77 minutes. No fetch can avoid that case,
 since beside two silent seats it looks just like an acknowledged revision that two liars hide.
 
 **Test.** `Unacknowledged.*` and `test_seats.py::test_a_host_passes_a_revision_that_was_fetched_but_never_acknowledged`. The first of those is the story that was expected to fail, and the last fails on 0.4.0.
