@@ -146,6 +146,7 @@ class Tenure {
       note_route(daemon.state(), access);
       daemon.take_over();
       host.take_place();
+      host.loop_commons()->owes_news = true;
       if (loan_.metrics) metrics_.emplace(daemon.loop(), std::move(loan_.metrics), pages_);
     };
     replacement_->on_dismissed = [this] { predecessors_.take_place(); };

@@ -98,6 +98,7 @@ class ControlConnection : public std::enable_shared_from_this<ControlConnection>
   }
 
   void step() {
+    ++server_.steps_;
     done_.clear();
     if (!output_.empty()) return write();
     const bool in_order = !waiting_.empty() && waiting_.rbegin()->second.id.is_null();
@@ -285,6 +286,7 @@ void ControlServer::close() {
 }
 
 void ControlServer::accept(std::unique_ptr<Socket> socket) {
+  ++steps_;
   const auto connection = std::make_shared<ControlConnection>(*this, std::move(socket));
   if (connections_.size() >= kMostConnections) {
     connection->refuse("busy", "the daemon has too many control connections");

@@ -66,6 +66,8 @@ class ControlServer {
   void announce(const Json& event);
   bool has_listeners() const;
   Callback<> on_listener;
+  // Rises whenever it accepts, reads, handles or writes anything.
+  std::uint64_t steps() const { return steps_; }
   // Stops listening, and ends every connection but the one that `kept` came by.
   void close_all_but(const Reply& kept);
   // Ends every connection and drops the handlers, before what they refer to is destroyed.
@@ -88,6 +90,7 @@ class ControlServer {
   std::unique_ptr<Listener::Port> listener_;
   std::vector<std::string> allowed_;
   std::unique_ptr<Json> refusal_;
+  std::uint64_t steps_ = 0;
 };
 
 }  // namespace lh

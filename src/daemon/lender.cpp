@@ -15,6 +15,8 @@ namespace {
 
 // For requests that are on their way here.
 constexpr Duration kLastRequests = 1s;
+// The loop looks at its sockets at least once in this time, or else runs no timer.
+constexpr Duration kQuietSpell = 20ms;
 
 bool leads_to(const Path& path, int open_folder) {
   struct stat named {};
@@ -77,7 +79,9 @@ void Lender::lend(const Json& request, const Reply& reply) {
   }));
   daemon_.loop().hold_disk(true);
   host_.loop_commons()->lent_at = daemon_.loop().now();
+  host_.loop_commons()->caught_up_at = daemon_.loop().now();
   host_.loop_commons()->lent = true;
+  watch_backlog();
   reply.on_hangup(loan_.guard([this, reply] { take_back(reply); }));
 }
 
@@ -122,6 +126,15 @@ void Lender::answer_successors(const Reply& borrower) {
     handle(command, {}, [this, command](const Json& /*news*/) { on_network_request(command); });
 }
 
+// It asks nothing of a successor, so one that hangs or dies holds up no stream.
+void Lender::watch_backlog() {
+  const Time began = daemon_.loop().now();
+  backlog_watch_.start(kQuietSpell, [this, began, steps = successors_->steps()] {
+    if (successors_->steps() == steps) host_.loop_commons()->caught_up_at = began;
+    watch_backlog();
+  });
+}
+
 bool Lender::is_replaced() const {
   return daemon_.lock() < 0 || control_file_in(daemon_.lock()) != control_file_;
 }
@@ -135,6 +148,7 @@ void Lender::take_back(const Reply& borrower) {
   borrower_.reset();
   daemon_.loop().hold_disk(false);
   host_.loop_commons()->lent = false;
+  backlog_watch_.stop();
   successors_.reset();
   daemon_.control().allow_all();
 }

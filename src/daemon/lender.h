@@ -33,6 +33,7 @@ class Lender {
  private:
   void lend(const Json& request, const Reply& reply);
   void answer_successors(const Reply& borrower);
+  void watch_backlog();
   bool is_replaced() const;
   void take_back(const Reply& borrower);
   void leave(const Reply& borrower);
@@ -51,6 +52,7 @@ class Lender {
   ino_t control_file_ = 0;
   // See Predecessors.
   std::unique_ptr<ControlServer> successors_;
+  Timer backlog_watch_{daemon_.loop()};
   // A `restart` under way, and a socket that ends when the process that it started does.
   std::optional<Reply> restarting_;
   std::unique_ptr<Socket> started_;

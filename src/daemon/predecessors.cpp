@@ -71,6 +71,7 @@ void Predecessors::take_place() {
   for (const std::string& name : host_.names()) tell_access(name);
   host_.on_installed = lifetime_.guard(std::bind_front(&Predecessors::tell_access, this));
   flush();
+  host_.loop_commons()->owes_news = false;
 }
 
 void Predecessors::note_lender_left() {

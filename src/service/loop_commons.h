@@ -80,8 +80,12 @@ class LoopCommons {
   // Another process has the state folder, for now or for good.
   std::atomic<bool> lent = false;
   std::atomic<Time> lent_at;
+  // While it is lent: it has acted on all that its successors had told it by then.
+  std::atomic<Time> caught_up_at;
   // One that this has replaced still drains, with visitors that no record here counts.
   std::atomic<bool> has_predecessor = false;
+  // This has taken another's place, and has yet to tell it which services are private now.
+  std::atomic<bool> owes_news = false;
 
  private:
   mutable std::mutex mutex_;

@@ -285,7 +285,8 @@ wire::KnockAnswer Membership::answer(const wire::Knock& knock) const {
                            .revoked_more = !knock.from.points.empty() && !same,
                            .clients = clients_mark_};
   // With no list it would serve the client all the same.
-  const bool lasts = record_->mode() == ClientRecord::Mode::kListed && record_->is_stored();
+  const bool lasts =
+      record_->mode() == ClientRecord::Mode::kListed && record_->is_stored() && !owes_news();
   const Held held = !same ? Held::kOthers : lasts ? Held::kStored : Held::kInMemory;
   answer.extensions.set(wire::RevocationsHeld{held});
   return answer;

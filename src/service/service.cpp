@@ -16,6 +16,9 @@ constexpr Duration kLongAbsence = 10s;
 constexpr Duration kLongestHandOver = 5s;
 // A descriptor that has failed gets this long, before the other instances are asked to publish it.
 constexpr Duration kStuckAfter = 5s;
+// Shorter than a lease, which `revoke` waits out for a process that has fallen silent.
+constexpr Duration kLongestBacklog = 2s;
+constexpr Duration kBacklogPoll = 10ms;
 // It yields this long before its signing keys run out.
 constexpr auto kKeysMargin = 30s;
 constexpr std::string_view kSuperseded =
@@ -70,6 +73,7 @@ Service::Service(HostCommons& commons, const Identity& identity, const ServiceCo
   admitted_ = membership_.readers();
   sessions_.set_clients(admitted_);
   membership_.further_loops = std::bind_front(further_loops, commons.host_id, key());
+  membership_.owes_news = [this] { return loops().owes_news.load(); };
   siblings_.lent_at = [this] {
     return loops().lent ? std::optional(loops().lent_at.load()) : std::nullopt;
   };
@@ -211,7 +215,16 @@ Reception::Duty Service::duty() {
 
 // A lookup can bring a revocation and the lease at once, and sessions follow a moment later.
 bool Service::is_list_fresh() {
+  if (!membership_.is_private()) return true;
   return siblings_.holds_lease() && admitted_at_ >= membership_.revoked_at();
+}
+
+// While this process was frozen, a successor may have made the service private, or ended it.
+bool Service::is_caught_up() {
+  if (!loops().lent || loops().caught_up_at.load() > origin_.loop().now() - kLongestBacklog)
+    return true;
+  if (!catching_up_.running()) catching_up_.start(kBacklogPoll, [this] { gate_.review(); });
+  return false;
 }
 
 // Another host may take over during a short absence, so this one must notice each.

@@ -149,6 +149,7 @@ class Service {
   Reception::Duty duty();
   void stay_alert();
   bool is_list_fresh();
+  bool is_caught_up();
   void follow_membership();
   // It stands by for another run of its own host.
   bool is_replaced() const;
@@ -180,7 +181,7 @@ class Service {
   Membership membership_;
   SeatCouriers couriers_{origin_.loop(), [this] { return origin_.courier(colour_of(key())); }};
   Siblings siblings_;
-  StreamGate gate_{origin_.loop(), [this] { return is_list_fresh(); }};
+  StreamGate gate_{origin_.loop(), [this] { return is_list_fresh() && is_caught_up(); }};
   Sessions sessions_;
   Reception reception_;
   OriginNetwork network_;
@@ -208,6 +209,7 @@ class Service {
   Timer audit_{origin_.loop()};
   Timer alert_{origin_.loop()};
   Timer stuck_{origin_.loop()};
+  Timer catching_up_{origin_.loop()};
 };
 
 }  // namespace lh

@@ -269,7 +269,7 @@ void Sessions::open(Entry& session, wire::StreamId stream, std::uint16_t port) {
   dial.on_connected = [this, &session, &dial, stream, header = std::move(header),
                        watch = std::weak_ptr(offer->second.health)](std::unique_ptr<Pipe> pipe) {
     if (const auto health = watch.lock()) pipe = health->follow(std::move(pipe), header.size());
-    if (session.client) pipe = guard(std::move(pipe));
+    pipe = guard(std::move(pipe));
     session.dials.remove(dial);
     session.tunnel->attach(stream, std::move(pipe), bytes_of(header));
   };

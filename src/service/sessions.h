@@ -105,7 +105,7 @@ class Sessions {
   // Ends every session, as if its client were revoked, and allows no more.
   void bar_all();
 
-  // Each connection of a private service to its backend goes through this.
+  // Each connection to a backend goes through this.
   std::function<std::unique_ptr<Pipe>(std::unique_ptr<Pipe>)> guard = std::identity();
   // Whether another host is well, and so could take over.
   std::function<bool()> could_yield = [] { return false; };

@@ -403,11 +403,8 @@ def test_revoke_holds_for_a_process_that_paused_before_it_met_its_successor(lab,
     assert not passed_after_revoke(lab, site, client, was_private=True)
 
 
-@known_issue
 def test_revoke_holds_for_a_public_process_that_paused_as_it_was_replaced(lab, site, client):
-    late = passed_after_revoke(lab, site, client, was_private=False)
-    with promised():
-        assert not late
+    assert not passed_after_revoke(lab, site, client, was_private=False)
 
 
 def test_a_replaced_process_makes_no_private_service_public_again(lab, network, site, client):

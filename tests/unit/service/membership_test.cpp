@@ -224,6 +224,18 @@ TEST_F(MembershipTest, AReplacedStandbyThatLeftUnheardCanStayUnconfirmed) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(successor.unconfirmed().empty()), "unconfirmed");
 }
 
+TEST_F(MembershipTest, AHostConfirmsOnlyOnceItHasToldItsEarlierRuns) {
+  Membership& own = start(kShared);
+  Membership& other = start(kShared);
+  other.owes_news = [] { return true; };
+  set_revoked(own, {{1}}, true, now);
+  settle();
+  EXPECT_EQ(own.unconfirmed().instances, std::vector{other.self().id});
+  other.owes_news = [] { return false; };
+  watch(own, other);
+  EXPECT_TRUE(own.unconfirmed().empty());
+}
+
 TEST_F(MembershipTest, AnEndedLoopIsUnconfirmedOnlyUntilItsHostHasConfirmed) {
   Membership& own = start(kShared);
   const Membership& loop = start(kShared, 8);
