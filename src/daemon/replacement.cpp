@@ -85,6 +85,7 @@ Json standing_of(Host& host) {
     // A lack of clients does not count, since the new lists apply only once it has succeeded.
     if (!running.sessions().ailment()) service.erase("unwell");
     service["settled"] = running.settled();
+    service["run"] = running.instance().start;
     service.update(access_to(host, service["name"]));
     service["passed"] = running.sessions().passed_checks();
     service["can_sign"] = running.identity().can_sign_at(running.network_time());
@@ -117,6 +118,7 @@ Replacement::Replacement(SystemLoop& loop, Host& host, Loan& loan)
     } catch (const UsageError& error) {
       throw Error(error.what());
     }
+    if (was.contains("run")) lender_runs_[name] = was["run"];
     own.sessions().take_word(was.value("passed", std::vector<std::string>()));
     // Its descriptor would shut the lender or its visitors out, or let strangers in.
     if (supersedes(now, was) || was.at("private") != now["private"] ||
@@ -193,6 +195,9 @@ bool Replacement::commit() {
     return false;
   }
   watchdog_.reset();
+  for (const auto& [name, start] : lender_runs_) {
+    if (Service* service = host_.find(name)) service->note_replaced(start);
+  }
   release(unchecked_);
   release(held_back_);
   return true;

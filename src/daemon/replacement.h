@@ -35,7 +35,7 @@ struct Loan {
 Loan borrow_folder(const Path& state, std::size_t services);
 
 // Each service's health, whether it is `settled`, the checks that it has `passed`, its `ailing`
-// ports, and `access_to` it.
+// ports, its instance's `run`, and `access_to` it.
 Json standing_of(Host& host);
 
 // Waits until this host does all that the lender did, and then tells that to leave.
@@ -74,6 +74,8 @@ class Replacement {
   std::unique_ptr<Watchdog> watchdog_;
   // The lender's health, by each service's address.
   std::map<std::string, Json> before_;
+  // The InstanceId::start of its instances, by the names that their services have here.
+  std::map<std::string, std::uint32_t> lender_runs_;
   // The services that are held back until the replacement is decided, and the rest, which are so
   // until all that this machine alone can show is well.
   std::set<std::string> held_back_;

@@ -344,11 +344,11 @@ void Membership::note_silent(InstanceId id, std::uint32_t version, WallTime now)
       id.host == self_.id.host || any_of(siblings_, [&](const Sibling& it) {
         return it.entry.id.host == id.host && it.liveness == Liveness::kAlive;
       });
-  if ((has_successor && !sibling.has_twin) || is_leaving(sibling.priority)) {
+  const bool has_left = is_leaving(sibling.priority) || id == replaced_;
+  if ((has_successor && !sibling.has_twin) || has_left) {
     if (id.host == self_.id.host) {
       dead_runs_.insert(id);
-      if (!is_leaving(sibling.priority) && !sibling.entry.points.empty())
-        dropped_runs_.push_back(sibling.entry);
+      if (!has_left && !sibling.entry.points.empty()) dropped_runs_.push_back(sibling.entry);
     }
     const bool was_twin = sibling.has_twin;
     siblings_.erase(found);

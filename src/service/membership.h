@@ -73,6 +73,8 @@ class Membership {
   // It was frozen or cut off, so it has missed knocks, and the silences that it found mean nothing.
   // After a long absence, instances that it does not know of may have started.
   void note_absence(bool was_long);
+  // It has taken the place of that run of its host, which is therefore no clone.
+  void note_replaced(std::uint32_t start) { replaced_ = {self_.id.host, start}; }
 
   // What the directories say. `merge` returns whether the descriptor has all that it would publish.
   bool merge(const DescriptorContents& shown);
@@ -210,6 +212,7 @@ class Membership {
   // never meet.
   std::set<InstanceId> dead_runs_;
   std::vector<Instance> dropped_runs_;
+  std::optional<InstanceId> replaced_;
   std::uint64_t meetings_ = 0;
 
   Role role_ = Role::kLooking;

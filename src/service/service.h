@@ -79,6 +79,7 @@ class Service {
   // While it is held back, nobody hears of it, and it is settled once it could publish. Only before
   // the loop has run can it be held.
   void hold_back(bool held);
+  void note_replaced(std::uint32_t start) { membership_.note_replaced(start); }
   void renew_points() { points_.renew(); }
   // Tells its points that it is ending.
   void withdraw() { points_.withdraw(); }

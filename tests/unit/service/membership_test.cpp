@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "membership_fixture.h"
 #include "service/knock.h"
 #include "service/other_hosts.h"
@@ -212,16 +210,18 @@ TEST_F(MembershipTest, AHostThatIsLongGoneIsUnconfirmedUntilItIsForgotten) {
   EXPECT_TRUE(first.unconfirmed().empty());
 }
 
-// A known issue: the promise is expected to fail.
-TEST_F(MembershipTest, AReplacedStandbyThatLeftUnheardCanStayUnconfirmed) {
+TEST_F(MembershipTest, ARevocationWaitsForASilentCloneAndNotForTheRunThatWasReplaced) {
   start(kPlain);
+  const Membership& clone = start(kStandby, 7);
   const Membership& old = start(kStandby, 7);
   Membership& successor = start(kStandby, 7);
-  silent.insert(&old);
+  successor.note_replaced(old.self().id.start);
+  silent = {&clone, &old};
+  watch(successor, clone);
   watch(successor, old);
   set_revoked(successor, {{1}}, true, now);
   settle();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(successor.unconfirmed().empty()), "unconfirmed");
+  EXPECT_EQ(successor.unconfirmed().instances, std::vector{clone.self().id});
 }
 
 TEST_F(MembershipTest, AHostConfirmsOnlyOnceItHasToldItsEarlierRuns) {
