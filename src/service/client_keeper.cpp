@@ -122,7 +122,7 @@ void ClientKeeper::store() {
   // First, or a crash could leave a thief's words to be read as if they came under later keys.
   revoked_file_->keep(stored_form(record_->revocations().all()));
   const ClientDecisions decisions = record_->decisions();
-  StoredHosts hosts{decisions.service, decisions.hosts, decisions.own};
+  StoredHosts hosts{decisions.service, decisions.hosts, decisions.own, decisions.named};
   std::erase_if(hosts.own, [](const auto& word) { return word.stamp % 2 == 1; });
   hosts_file_->keep(stored_form(hosts));
   record_file_->keep(stored_form(decisions));

@@ -92,6 +92,10 @@ void ClientRecord::restore(const StoredHosts& copied) {
   if (copied.service != kept_.service) return;
   for (const std::uint32_t host : copied.hosts) note_host(host);
   version_ += own_.merge(copied.own) ? 1 : 0;
+  if (kept_.named || !copied.named) return;
+  kept_.named = copied.named;
+  strike();
+  ++version_;
 }
 
 void ClientRecord::set_generation(const KeyGeneration& generation, WallTime now) {

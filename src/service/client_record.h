@@ -66,7 +66,9 @@ struct StoredHosts {
   Hosts hosts;
   // The revocations that were lifted here, which later keys must not bring back.
   Revocations::List own;
-  LH_FIELDS(service, hosts, own)
+  // As in ClientDecisions, so that a line which is deleted before the first start is missed.
+  std::optional<ClientKeys> named;
+  LH_FIELDS(service, hosts, own, named)
 };
 
 // Decides whom one host admits to one service. It has no clock, disk or network: ClientKeeper gives
