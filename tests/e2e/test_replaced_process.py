@@ -134,6 +134,31 @@ def test_a_private_host_goes_on_while_its_successor_hangs(lab, network, client):
     assert club.is_served()
 
 
+def test_a_public_stream_outlasts_its_processs_pause_and_a_successor_that_hangs_and_dies(
+    lab, network, client
+):
+    site = Replicas(lab, network)
+    flags = f"--port=7={lab.backend(echo).target}", "--drain=10m"
+    old = site.start("a", *flags)
+    stream = lab.enter_context(client.connect(old.address, 7))
+    assert echoes(stream)
+    new = site.replace(old, "a", *flags)
+    has_left(old)
+    assert echoes(stream)
+    new.pause()
+    old.pause()
+    stream.sendall(b"x")
+    # Each is longer than a process trusts its last look at its successors' news.
+    time.sleep(3)
+    old.resume()
+    assert stream.recv(1) == b"x"
+    time.sleep(3)
+    assert echoes(stream)
+    new.kill()
+    time.sleep(3)
+    assert echoes(stream)
+
+
 def test_a_start_after_a_crash_finds_the_process_that_still_drains(lab, network, client):
     club = Club(lab, network, client)
     second = club.replace()

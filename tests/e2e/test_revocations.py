@@ -295,18 +295,46 @@ def test_a_backup_of_an_edited_list_revokes_nobody(lab, site, client, pair):
         assert left == ["bob"]
 
 
-@known_issue
-def test_a_line_deleted_before_a_restored_hosts_first_start_revokes(site, client, pair):
+def restore_second_with(lab, site, pair, edit):
+    """Whom the first host still admits, after the second has started with its list so edited."""
     first, second = pair
-    for host in pair:
-        change(host, "allow", "alice", key_of(site, client.state))
+    for name in "alice", "bob", "carol":
+        key = key_of(site, lab.folder(name))
+        for host in pair:
+            change(host, "allow", name, key)
     second.stop()
     (second.state / "default.listed").unlink()
-    (second.state / "keys/default.clients").write_text("# Nobody\n")
+    edit(second.state / "keys/default.clients")
     second.start()
-    eventually(lambda: second.status().get("services") and service_of(second)["standing_by"])
+    eventually(lambda: service_of(second)["standing_by"])
+    change(second, "allow", "carol", key)
+    # Once this is confirmed, the first host has all the second's revocations.
+    eventually(lambda: change(second, "revoke", "carol", status=None).returncode == 0)
+    return service_of(first)["clients"]
+
+
+def delete_alice(file):
+    lines = file.read_text().splitlines(keepends=True)
+    file.write_text("".join(it for it in lines if not it.startswith(("CHECKSUM", "alice"))))
+
+
+def test_a_line_deleted_before_a_restored_hosts_first_start_revokes(lab, site, pair):
+    assert restore_second_with(lab, site, pair, delete_alice) == ["bob"]
+
+
+def test_a_host_restored_without_its_list_revokes_nobody(lab, site, pair):
+    assert restore_second_with(lab, site, pair, os.unlink) == ["alice", "bob"]
+
+
+@known_issue
+def test_a_line_deleted_before_the_first_start_after_an_upgrade_revokes(lab, site, pair):
+    def as_release_040_left_it(file):
+        file.with_suffix(".hosts").unlink()
+        delete_alice(file)
+
+    left = restore_second_with(lab, site, pair, as_release_040_left_it)
     with promised():
-        eventually(lambda: not service_of(first).get("clients"), seconds=5)
+        assert left == ["bob"]
 
 
 def test_a_host_restored_from_its_keys_still_waits_for_its_standby(site, client, pair):
@@ -356,6 +384,23 @@ def test_revoke_outlasts_the_lease_of_a_replaced_process_that_has_paused(lab, si
         stream.settimeout(90)
         stream.recv(1)
     assert not site.origins["a"].paths.total()
+
+
+def test_revoke_does_not_wait_for_a_replaced_standby_that_ended_unheard(lab, site, client):
+    valve = Valve(lab)
+    assert site.start("a", "--private", *valve.flags).address
+    old = site.start("b", "--private", "--standby")
+    eventually(lambda: service_of(old)["standing_by"] and old.status()["healthy"])
+    # So that the new process meets the old one, and cannot yet take its place.
+    valve.hold()
+    new = site.replace(old, "c", "--private", "--standby")
+    has_borrowed(new, old)
+    time.sleep(1)
+    old.kill()
+    valve.release()
+    in_place(new)
+    change(new, "allow", "alice", key_of(site, client.state))
+    eventually(lambda: change(new, "revoke", "alice", status=None).returncode == 0)
 
 
 def passed_after_revoke(lab, site, client, was_private):
