@@ -1,12 +1,18 @@
-# A deleted line revokes nobody at the first start after an upgrade or a restore
+# A deleted line revoked nobody at the first start after a restore (open after an upgrade)
 
-**Found by** a model tester who tried [an earlier fix](client-removed-at-start-not-revoked.md) on real processes. It is still open.
+**Found by** a model tester who tried [an earlier fix](client-removed-at-start-not-revoked.md) on real processes.
 
-**How it shows.** A client's line is deleted on a stopped host that last ran 0.4.0, or that is being restored from `keys/`. That host refuses the client, and the others go on serving it.
+**How it showed.** A client's line was deleted on a stopped host that last ran 0.4.0, or that was being restored from `keys/`. That host refused the client, and the others went on serving it.
 
 **Cause.** A deletion is found by comparing the list with `NAME.listed`. That file is outside `keys/`, and 0.4.0 kept no names in it.
 
-**Reasoned, and not built.** After 0.4.0 nothing on the disk has the deleted key. For a restore, `keys/NAME.hosts` could carry the names.
-But a spare that is made from a copy of `keys/`, and given a shorter list, would then revoke the rest on every host.
+**Fix, for a restore.** `keys/NAME.hosts` carries the keys that were last applied, and a host with no record of its own compares with those. No release has had that file, so its format keeps its number.
 
-**Test.** `test_a_line_deleted_before_a_restored_hosts_first_start_revokes` is expected to fail.
+**Cost.** A spare that is made from a copy of `keys/`, and given a shorter list by hand, now revokes the rest on every host, as it would have after its first start. Its disk is the same as a restored host's, so one meaning had to be chosen.
+The manual has always said that deleting a client revokes it, and a wrong revocation is the lesser harm. A copy without the list revokes nobody.
+
+**No fix can work after 0.4.0.** Take two hosts of 0.4.0 whose lists were written by hand. In one history both list Alice and Bob, and Bob's line is deleted on the stopped first host. In another, only the second host ever listed Bob, which is allowed, since `allow` does not travel.
+0.4.0 stores a named client's key only in that list. So the first host has the same files in both, the second has the same list and revocations, and once the second has published, the descriptor is the same too. Yet Bob must be revoked in one history, and must not be in the other.
+The changelog's steps for the upgrade say so.
+
+**Test.** `test_a_line_deleted_before_a_restored_hosts_first_start_revokes` and `test_a_host_restored_without_its_list_revokes_nobody`. Expected to fail: `test_a_line_deleted_before_the_first_start_after_an_upgrade_revokes`, which removes the files that 0.4.0 lacked.
