@@ -2,6 +2,19 @@
 
 These are the verdicts of a model checker who wrote none of them. They come from reading the changes, except where a run is named.
 
+## Changed for 0.4.1, after 30b45787
+
+None is looser.
+
+| Test | Verdict |
+|---|---|
+| `test_delivery.py`, split by job in dd3d7726 | Nothing is lost. Its 74 tests, its helpers and its constants have the same syntax trees in the new files |
+| `SlowGuard.AHostThatStaysWithItServesOrIsBusy`, an expected failure | Stricter: it begins with its old seed, and a fix must now clear 96 |
+| `PublicRules.AGuardWithTwoAddressesKeepsItsRole…` | As strict. It now runs before `fixes1` starts, where no other rule keeps the role |
+| `test_a_frozen_backend_yields…`; `test_a_process_that_takes_no_news…` | Stricter: more cases, with the old assertions |
+| `test_a_full_service_is_busy_until_it_freezes` | Stricter: 2 s for 6.5 |
+| `test_a_host_does_not_wait_for_loops…`, now plain; all others | As strict, or stricter |
+
 ## Changed for 0.4.1, after accc7f5a
 
 | Test or promise | Verdict |

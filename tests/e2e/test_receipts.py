@@ -118,16 +118,23 @@ def test_a_late_half_close_earns_a_receipt_only_after_reading(lab, network, clie
     assert {order: visitor.wait(PATIENCE) for order, visitor in visitors.items()} == statuses
 
 
-def test_other_closes_do_not_cost_a_late_reader_its_receipt(lab, network, client):
+def unread_record(lab, network, client):
+    """The backend's socket has all the input of `connect`, and its end."""
     listener, target = narrow_listener(lab)
     host = lab.host(network, {7: target})
     process = command(lab, client, "connect", f"{host.address}:7")
-    with listener.accept()[0] as stream:
-        with process.stdin:
-            process.stdin.write(b"a record")
-        ended = select.poll()
-        ended.register(stream, select.POLLRDHUP)
-        assert ended.poll(1000 * PATIENCE)
+    stream = lab.enter_context(listener.accept()[0])
+    with process.stdin:
+        process.stdin.write(b"a record")
+    ended = select.poll()
+    ended.register(stream, select.POLLRDHUP)
+    assert ended.poll(1000 * PATIENCE)
+    return host, process, stream
+
+
+def test_other_closes_do_not_cost_a_late_reader_its_receipt(lab, network, client):
+    host, process, stream = unread_record(lab, network, client)
+    with stream:
         stream.shutdown(socket.SHUT_WR)
         host.pause()
         for _ in range(20_000):
@@ -139,15 +146,8 @@ def test_other_closes_do_not_cost_a_late_reader_its_receipt(lab, network, client
 
 
 def test_connect_ends_though_a_late_backend_keeps_its_socket(lab, network, client):
-    listener, target = narrow_listener(lab)
-    host = lab.host(network, {7: target})
-    process = command(lab, client, "connect", f"{host.address}:7")
-    with listener.accept()[0] as stream:
-        with process.stdin:
-            process.stdin.write(b"a record")
-        ended = select.poll()
-        ended.register(stream, select.POLLRDHUP)
-        assert ended.poll(1000 * PATIENCE)
+    host, process, stream = unread_record(lab, network, client)
+    with stream:
         host.pause()
         assert read_all(stream) == b"a record"
         stream.shutdown(socket.SHUT_WR)

@@ -330,4 +330,4 @@ def test_a_visit_with_early_data_outlives_a_hand_over(lab, network, client):
             visits.append(pool.submit(ask, ends, b"?", 80))
             time.sleep(0.02)
     with promised():
-        assert [visit.result()[0] for visit in visits] == [0] * 16
+        assert [visit.exception() or visit.result()[0] for visit in visits] == [0] * 16

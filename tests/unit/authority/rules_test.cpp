@@ -334,30 +334,26 @@ class FullDirectories : public LongRules, public testing::WithParamInterface<int
     run(70s);
     EXPECT_TRUE(ring()->digest() == before);
   }
+  // That many of eight are full.
+  void expect_sure_seats_with_full(std::size_t count) {
+    fill(found_and_pick(8, count));
+    run(90s);
+    EXPECT_EQ(sure_seats(), 7U);
+    expect_rest();
+  }
 };
 INSTANTIATE_TEST_SUITE_P(Rules, FullDirectories, testing::Range(0, 8));
 
-TEST_P(FullDirectories, FourOfEightLeaveEverySeatSure) {
-  fill(found_and_pick(8, 4));
-  run(90s);
-  EXPECT_EQ(sure_seats(), 7U);
-  expect_rest();
-}
+TEST_P(FullDirectories, FourOfEightLeaveEverySeatSure) { expect_sure_seats_with_full(4); }
 
 TEST_P(FullDirectories, SoDoTwo) {
-  fill(found_and_pick(8, 2));
-  run(90s);
-  EXPECT_EQ(sure_seats(), 7U);
+  expect_sure_seats_with_full(2);
   EXPECT_EQ(storing_seats(), 6U);
-  expect_rest();
 }
 
 TEST_P(FullDirectories, ThreeOfEightLeaveEveryArcAWriteQuorum) {
-  fill(found_and_pick(8, 3));
-  run(90s);
-  EXPECT_EQ(sure_seats(), 7U);
+  expect_sure_seats_with_full(3);
   EXPECT_EQ(storing_seats(), 5U);
-  expect_rest();
 }
 
 TEST_P(FullDirectories, FourOfTwelveLoseEverySeat) {
