@@ -370,12 +370,13 @@ def test_a_server_on_the_first_address_of_localhost_is_published(lab, client):
 import socket
 family, *_, address = socket.getaddrinfo("localhost", 7, type=socket.SOCK_STREAM)[0]
 listener = socket.create_server(address, family=family)
+print()
 while True:
     listener.accept()[0].sendall(b"!")
 """
     place = ("127.0.0.1", lab.port())
-    words = ["--publish", f"7=127.0.0.1:{place[1]}", "--", sys.executable, "-c", server]
-    command(lab, client, "run", *words)
+    words = ["--publish", f"7=127.0.0.1:{place[1]}", "--", sys.executable, "-uc", server]
+    command(lab, client, "run", *words).stdout.readline()
     host = narrow_socket(lab)
     eventually(lambda: host.connect_ex(place) == 0, "the published port")
     assert host.recv(1) == b"!"
@@ -398,14 +399,15 @@ listeners = [
     socket.create_server((each, 7), family=socket.AF_INET6 if ":" in each else socket.AF_INET)
     for each in sys.argv[1:]
 ]
+print()
 while True:
     stream, caller = select.select(listeners, [], [])[0][0].accept()
     with stream:
         stream.sendall(stream.recv(1) + caller[0].encode())
 """
     place = ("127.0.0.1", lab.port())
-    program = [sys.executable, "-c", server, *listens.split()]
-    command(lab, client, "run", "--publish", f"7=127.0.0.1:{place[1]}", "--", *program)
+    words = ["--publish", f"7=127.0.0.1:{place[1]}", "--", sys.executable, "-uc", server]
+    command(lab, client, "run", *words, *listens.split()).stdout.readline()
     for session, caller in zip(["127.1.2.3", "127.1.2.4"], callers):
         host = lab.enter_context(socket.socket())
         host.bind((session, 0))
@@ -425,12 +427,14 @@ listener = socket.socket()
 listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 30)
 listener.bind(("", 7))
 listener.listen(5)
+print()
 input()
 print(struct.unpack("9I", listener.getsockopt(socket.SOL_SOCKET, SO_MEMINFO, 36))[-1])
 """
     place = ("127.0.0.1", lab.port())
     words = ["--publish", f"7=127.0.0.1:{place[1]}", "--", sys.executable, "-uc", server]
     process = command(lab, client, "run", *words, bufsize=0)
+    process.stdout.readline()
     crowd = [narrow_socket(lab) for _ in range(30)]
     for visitor in crowd:
         eventually(lambda: visitor.connect_ex(place) == 0, "the published port")
