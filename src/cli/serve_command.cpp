@@ -132,6 +132,7 @@ class Tenure {
       predecessors_.give_place();
       if (metrics_) metrics_->stop_accepting();
     };
+    lender_.on_news = std::bind_front(&Predecessors::pass_on, &predecessors_);
     lender_.on_superseded = std::bind_front(&HostControl::end_superseded, &control);
     if (loan_.terms.value("metrics", "") != metrics_name_) loan_.metrics = FileDescriptor();
     if (metrics_address && !loan_.metrics)

@@ -45,7 +45,7 @@ class ControlConnection : public std::enable_shared_from_this<ControlConnection>
  public:
   ControlConnection(ControlServer& server, std::unique_ptr<Socket> socket)
       : server_(server), socket_(std::move(socket)), next_(server.loop_) {
-    socket_->when_broken([this] { end(); });
+    if (!server.hears_out_) socket_->when_broken([this] { end(); });
     resume();
   }
 
@@ -134,8 +134,8 @@ class ControlConnection : public std::enable_shared_from_this<ControlConnection>
   void write() {
     const Transfer sent = socket_->write(bytes_of(output_));
     if (sent.status == Transfer::kWouldBlock) return socket_->when_writable([this] { step(); });
-    if (sent.status != Transfer::kDone) return end();
-    output_.erase(0, sent.size);
+    if (sent.status != Transfer::kDone && !server_.hears_out_) return end();
+    output_.erase(0, sent.status == Transfer::kDone ? sent.size : output_.size());
     resume();
   }
 

@@ -54,6 +54,8 @@ class ControlServer {
   void listen(const Path& socket);
   // The same in place of a running daemon's socket, with no moment at which nobody listens.
   void take_over(const Path& socket);
+  // Requests are carried out even if their sender has gone. Handlers must then answer at once.
+  void hear_out() { hears_out_ = true; }
   // Until `allow_all`, any other command gets that answer.
   void allow_only(std::vector<std::string> commands, const Json& refusal);
   void allow_all();
@@ -91,6 +93,7 @@ class ControlServer {
   std::vector<std::string> allowed_;
   std::unique_ptr<Json> refusal_;
   std::uint64_t steps_ = 0;
+  bool hears_out_ = false;
 };
 
 }  // namespace lh

@@ -88,6 +88,8 @@ void Lender::lend(const Json& request, const Reply& reply) {
 void Lender::answer_successors(const Reply& borrower) {
   successors_ =
       std::make_unique<ControlServer>(daemon_.loop(), socket_for_successors(daemon_.state()));
+  // After a freeze, the sender of what waits here may have ended.
+  successors_->hear_out();
   successors_->handle("occupied", {}, [this](const Json& /*request*/, const Reply& reply) {
     const Time since = daemon_.loop().now() - 2 * kOccupiedGap;
     reply.send({{"occupied", host_.loop_commons()->places_occupied(since)}});
@@ -99,6 +101,7 @@ void Lender::answer_successors(const Reply& borrower) {
                             throw UsageError("no process has taken this host's place");
                           // That request comes by another connection, and may be unread yet.
                           leave(borrower);
+                          on_news(news);
                           act(news);
                           // Nobody else would wake it.
                           if (news.at("command") == "sleep") {

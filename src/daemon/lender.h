@@ -25,7 +25,9 @@ class Lender {
 
   // Another process has taken its place, and it is about to drain.
   Callback<> on_replaced;
-  // After that: a later process has given that service other keys, made it private or removed it.
+  // After that: any request from a later process, but for its questions.
+  Callback<const Json&> on_news;
+  // A later process has given that service other keys, made it private or removed it.
   Callback<const std::string&> on_superseded;
   // A later process has been told "sleep", "wake" or "network-changed".
   Callback<std::string_view> on_network_request;

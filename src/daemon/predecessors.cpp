@@ -90,6 +90,10 @@ void Predecessors::tell_access(const std::string& name) {
 void Predecessors::tell(const Json& news) {
   if (replaced_) return;
   for (Contact& process : processes_) process.unsent.push_back(news);
+  pass_on(news);
+}
+
+void Predecessors::pass_on(const Json& news) {
   if (older_) for_older_.push_back(news);
   flush();
 }

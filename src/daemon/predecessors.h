@@ -34,6 +34,8 @@ class Predecessors {
   void give_place() { replaced_ = true; }
   // It waits for `take_place`.
   void tell(const Json& news);
+  // A successor's news, for a process of 0.4.0, of which that successor may not know.
+  void pass_on(const Json& news);
   std::optional<OlderLender>& older() { return older_; }
 
  private:

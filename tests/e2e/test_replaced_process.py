@@ -202,6 +202,18 @@ def test_a_removal_ends_the_streams_of_a_replaced_process(lab, network, client):
     assert club.first.wait() == 0 and "has removed a service" in club.first.log.read_text()
 
 
+def test_a_frozen_process_learns_of_a_removal_from_a_successor_that_has_ended(lab, network, client):
+    club = Club(lab, network, client)
+    club.replace()
+    has_left(club.first)
+    club.first.pause()
+    club.config.write_text("")
+    run("reload", "--state", club.host.state)
+    club.host.kill()
+    club.first.resume()
+    assert club.first.wait() == 0 and "has removed a service" in club.first.log.read_text()
+
+
 def test_a_replaced_process_sleeps_and_wakes_with_its_successor(lab, network, client):
     club = Club(lab, network, client)
     club.replace()
@@ -252,9 +264,8 @@ signal.pause()
 """
 
 
-@pytest.mark.parametrize("change", ["private", "keys", "removal"])
-def test_a_process_that_takes_no_news_is_stopped_for_a_change(lab, network, client, change):
-    club = Club(lab, network, client)
+def replace_older(lab, club, change):
+    """A stand-in for a host of 0.4.0, and the process that has replaced it."""
     club.stream.close()
     club.first.stop()
     words = [sys.executable, "-c", OLDER_LENDER, club.first.state, club.address, change]
@@ -262,6 +273,13 @@ def test_a_process_that_takes_no_news_is_stopped_for_a_change(lab, network, clie
     older.stdout.readline()
     second = club.site.replace(club.first, "a", *club.flags)
     older.stdout.readline()
+    return older, second
+
+
+@pytest.mark.parametrize("change", ["private", "keys", "removal"])
+def test_a_process_that_takes_no_news_is_stopped_for_a_change(lab, network, client, change):
+    club = Club(lab, network, client)
+    older, second = replace_older(lab, club, change)
     club.replace()
     # A removal has to end only a session, and in the last case one began during the replacement.
     if change != "removal":
@@ -277,6 +295,18 @@ def test_a_process_that_takes_no_news_is_stopped_for_a_change(lab, network, clie
     else:
         club.admit("private")
     run("reload", "--state", club.host.state)
+    assert -older.wait(PATIENCE) in (signal.SIGTERM, signal.SIGINT)
+
+
+def test_it_is_stopped_too_if_only_a_replaced_process_knows_of_it(lab, network, client):
+    club = Club(lab, network, client)
+    older, second = replace_older(lab, club, "private")
+    assert echoes(lab.enter_context(client.connect(club.address, 7, "other")))
+    third = club.replace()
+    has_left(second)
+    third.kill()
+    club.admit("private")
+    club.replace()
     assert -older.wait(PATIENCE) in (signal.SIGTERM, signal.SIGINT)
 
 
