@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "scene.h"
 #include "wire/codec.h"
@@ -220,6 +221,24 @@ TEST(Publisher, LeavesHintsWithSparesWhenEverySeatDies) {
     EXPECT_TRUE(scene.publisher()->status().findable);
     EXPECT_THAT(scene.publisher()->status().trouble, HasSubstr("0 of the 5"));
   }
+}
+
+// A known issue: the promise is expected to fail.
+TEST(Publisher, InASplitANewServiceCanPassForFindableAndNotBeFound) {
+  Scene scene;
+  const auto seats = scene.seats();
+  const auto beyond = std::span(seats).first(4);
+  scene.fate = [&](const Scene::Message& message) {
+    const bool crosses =
+        (message.kind == Kind::kPut) == (std::ranges::count(beyond, message.to) > 0);
+    return Scene::Fate{.request_lost = message.kind != Kind::kBeat && crosses};
+  };
+  scene.publish();
+  scene.run(10s);
+  const bool findable = scene.publisher()->status().findable;
+  const auto outcome = scene.outcome(scene.visit());
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(findable && outcome == LookupResult::Outcome::kNotFound),
+                          "findable");
 }
 
 TEST(Publisher, NoticesThatEveryDiskWasLost) {
