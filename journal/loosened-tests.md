@@ -2,7 +2,7 @@
 
 These are the verdicts of a model checker who wrote none of them. They come from reading the changes, except where a run is named.
 
-## Changed for 0.4.1, after 30b45787
+## Changed for 0.4.1, from 30b45787 to 1659f8fb
 
 None is looser.
 
@@ -13,7 +13,7 @@ None is looser.
 | `PublicRules.AGuardWithTwoAddressesKeepsItsRole…` | As strict. It now runs before `fixes1` starts, where no other rule keeps the role |
 | `test_a_frozen_backend_yields…`; `test_a_process_that_takes_no_news…` | Stricter: more cases, with the old assertions |
 | `test_a_full_service_is_busy_until_it_freezes` | Stricter: 2 s for 6.5 |
-| `test_a_host_does_not_wait_for_loops…`, now plain; all others | As strict, or stricter |
+| Expected failures that became plain tests; all others | As strict, or stricter |
 
 ## Changed for 0.4.1, after accc7f5a
 
