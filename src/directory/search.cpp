@@ -51,7 +51,10 @@ Generation Search::generation() const {
 }
 
 bool Search::counts(const wire::SeatStanding& standing) const {
-  return standing.sure && seating_.binding && standing.generation == generation();
+  // A seat that has the announced ring shows that descriptors are acknowledged there.
+  if (!seating_.binding)
+    return context_.request.takes_unsure && !(ring().derived && standing.announced);
+  return standing.sure && standing.generation == generation();
 }
 
 Search::Tally Search::tally() {

@@ -94,6 +94,8 @@ struct LookupRequest {
   bool in_crowd = false;
   // How long its caller has waited already, which counts towards its time.
   Duration waited{};
+  // Where no seat can be sure, nothing is acknowledged either, and any seat's answer then counts.
+  bool takes_unsure = false;
 
   bool needs_quorum() const { return purpose == Purpose::kVisit || purpose == Purpose::kFetch; }
 };

@@ -6,6 +6,7 @@ import time
 import pytest
 from harness import eventually, known_issue, promised, run, wrong_by
 from harness.clocks import jumping
+from harness.replicas import Replicas, service_of, visit
 
 PAGE = {"/": b"hello"}
 PERIOD = 60
@@ -92,6 +93,22 @@ def test_visits_go_on_across_rollovers_with_every_authority_dead(lab):
     network.start(*authorities)
     visit_until(time.time() + 10, clients, addresses)
     eventually(lambda: "revision" in clients[0].ask("fetch", addresses[0]))
+
+
+def test_a_private_service_outlasts_its_standby_with_every_authority_dead(lab):
+    network = lab.network("--period", f"{PERIOD}s")
+    site, client = Replicas(lab, network), lab.client(network)
+    first = site.start("a", "--private")
+    key = run("client", "key", first.address, "--state", client.state).stdout.strip()
+    run("service", "allow", "default", "alice", key, "--state", first.state)
+    standby = site.start("b", "--private", "--standby")
+    eventually(lambda: len(service_of(first)["instances"]) == 2)
+    network.kill(*network.authorities())
+    time.sleep(rollover(2) + 5 - time.time())
+    standby.kill()
+    # Until the standby's last answer is older than a lease.
+    time.sleep(7)
+    eventually(lambda: visit(client, site.address).by == "a")
 
 
 def test_two_authorities_with_clocks_two_years_ahead_only_stall_the_roster(lab):

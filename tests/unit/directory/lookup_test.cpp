@@ -511,6 +511,26 @@ TEST(Lookup, AServiceThatAnOverloadKeepsFromPublishingCanBeNotFound) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(not_found), "not_found");
 }
 
+TEST(Lookup, UnsureSeatsCanMakeAQuorumOnlyWhileNoRingIsAnnounced) {
+  Scene scene({.relays = 40, .period = 600s, .into_period = 290s});
+  scene.run(400s);
+  scene.published();
+  scene.kill_service();
+  const LookupRequest request{.service = scene.identity.public_key(), .takes_unsure = true};
+  EXPECT_EQ(scene.outcome(scene.visit()), Outcome::kNoQuorum);
+  EXPECT_EQ(scene.outcome(scene.look_up(request)), Outcome::kFound);
+
+  const std::size_t old_roster = scene.newest();
+  scene.announce(scene.period());
+  scene.teach_all();
+  const Revision acknowledged = scene.published().revision;
+  scene.restart_client(old_roster);
+  const auto& seen = scene.look_up(request);
+  ASSERT_EQ(scene.outcome(seen), Outcome::kFound);
+  EXPECT_TRUE(seen.result->found.announced);
+  EXPECT_EQ(seen.result->found.revision, acknowledged);
+}
+
 TEST(Lookup, ALateRingsDescriptorOutranksAHigherRevisionOnTheDerivedOne) {
   Scene scene({.relays = 40, .period = 600s, .into_period = 290s});
   scene.run(400s);
