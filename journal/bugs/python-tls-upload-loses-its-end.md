@@ -16,5 +16,7 @@ The handle stays open until the receipt, for up to ten minutes, since the peer's
 
 **Left.** `wait_closed` raises asyncio's `TimeoutError` or `SSLError`, as over TCP. Data that meets a close while bytes still wait in Python cuts the stream, with that `SSLError`.
 An alert that was sent ahead of the receipt, and is never read, gives False.
+No fix was tried for either. A closed transport reads nothing, so to send the rest to a peer that goes on talking could turn that error into a hang. And a host sees only whether all was read.
+`test_a_greeting_does_not_cut_a_long_python_tls_upload` and `test_a_python_tls_message_that_is_read_late_without_its_alert_is_no_loss` are expected to fail.
 
 **Tests.** In `test_library.py`, `test_a_slow_backend_gets_the_end_of_a_python_tls_upload` and `test_a_python_tls_services_answer_outlasts_a_pause`. Each case failed without the fix.

@@ -13,5 +13,7 @@
 **Cost.** On a host whose other backends have visitors, a frozen one needs `--health` to be found, as in 0.4.0. Each connection takes one small allocation more.
 
 **Left.** A worker that is held for a minute through a port which the host does not know, or at another port through a draining 0.4.0, passes for hung.
+Only the program's table of open files links its listeners, and a host may not read another user's. To excuse any connection on the machine would find no hang at all.
+`test_a_backend_that_is_held_through_a_port_unknown_to_its_host_is_well` is expected to fail.
 
 **Test.** `test_deaf_backends.py::test_a_frozen_backend_yields_and_one_that_a_visitor_holds_does_not`. Without the fix it fails for another port, a Unix socket and a replaced process. It has no second family.

@@ -8,7 +8,8 @@ import sys
 import tempfile
 import time
 
-from harness import eventually, read_exactly
+from harness import PATIENCE, eventually, read_exactly
+from harness.known import known_issue, promised
 from harness.replicas import Replicas, service_of, visit
 from harness.servers import running
 
@@ -92,3 +93,20 @@ def test_a_frozen_backend_yields_and_one_that_a_visitor_holds_does_not(lab, netw
         server.send_signal(signal.SIGCONT)
         assert read_exactly(waiting, 1) == b"x"
     eventually(lambda: visit(client, site.address).by == "first")
+
+
+@known_issue
+def test_a_backend_that_is_held_through_a_port_unknown_to_its_host_is_well(lab, network, client):
+    targets = start_server(lab)[1]
+    host = lab.host(network, {7: targets[7]})
+    elsewhere = ("127.0.0.1", int(targets[8].split(":")[1]))
+    holder = lab.enter_context(socket.create_connection(elsewhere, PATIENCE))
+    holder.sendall(b"x")
+    assert read_exactly(holder, 1) == b"x"
+    lab.enter_context(client.connect(host.address, 7)).sendall(b"x")
+    end = time.monotonic() + 2 * PATIENCE
+    while time.monotonic() < end:
+        ailment = service_of(host).get("unwell", "")
+        with promised():
+            assert "accepted no connection" not in ailment
+        time.sleep(1)

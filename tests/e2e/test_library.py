@@ -2,6 +2,7 @@
 
 import os
 import re
+import select
 import socket
 import ssl
 import subprocess
@@ -12,6 +13,7 @@ import pytest
 from harness import BINARY, PATIENCE, eventually, read_all
 from harness.apps import LIBRARY, is_sanitized, python_check, run_app
 from harness.delivery import narrow_listener
+from harness.known import known_issue, promised
 from harness.program import ROOT
 from test_anonymity import address_forms, files_holding
 
@@ -48,19 +50,23 @@ def test_a_closing_python_node_excuses_only_an_unread_tls_alert(lab, network, un
     python_check(lab.folder("app"), network.file, "unread_alert", unread)
 
 
+def accept_tls(listener):
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls.options &= ~ssl.OP_IGNORE_UNEXPECTED_EOF
+    tls.set_ciphers("AECDH+AES:@SECLEVEL=0")
+    return tls.wrap_socket(listener.accept()[0], True, suppress_ragged_eofs=False)
+
+
 @pytest.mark.parametrize("impatient", ["node", "timeout", "greeting"])
 def test_a_slow_backend_gets_the_end_of_a_python_tls_upload(lab, network, impatient):
     """It reads once the node has closed, or TLS has given up: for time, or at its greeting."""
     folder, size = lab.folder("app"), 60_000
-    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-    tls.options &= ~ssl.OP_IGNORE_UNEXPECTED_EOF
-    tls.set_ciphers("AECDH+AES:@SECLEVEL=0")
     listener, target = narrow_listener(lab)
     words = ["upload_under_tls", lab.host(network, {7: target}).address, size, impatient]
     with ThreadPoolExecutor() as pool, ExitStack() as stack:
         program = pool.submit(python_check, folder, network.file, *words)
         stack.callback((folder / "done").touch)
-        stream = tls.wrap_socket(listener.accept()[0], True, suppress_ragged_eofs=False)
+        stream = accept_tls(listener)
         stack.enter_context(stream).settimeout(PATIENCE)
         eventually((folder / "closed").exists)
         if impatient == "greeting":
@@ -72,6 +78,33 @@ def test_a_slow_backend_gets_the_end_of_a_python_tls_upload(lab, network, impati
         if impatient != "node":
             stream.unwrap()
     program.result()
+
+
+@known_issue
+def test_a_greeting_does_not_cut_a_long_python_tls_upload(lab, network):
+    size = 20_000_000
+    received = int(python_check(lab.folder("app"), network.file, "greeting_meets_tls_upload", size))
+    with promised():
+        assert received == size
+
+
+@known_issue
+def test_a_python_tls_message_that_is_read_late_without_its_alert_is_no_loss(lab, network):
+    folder = lab.folder("app")
+    listener, target = narrow_listener(lab)
+    words = ["late_tls_reader", lab.host(network, {7: target}).address]
+    with ThreadPoolExecutor() as pool, ExitStack() as stack:
+        program = pool.submit(python_check, folder, network.file, *words)
+        stack.callback((folder / "read").touch)
+        stream = lab.enter_context(accept_tls(listener))
+        # The alert comes with the stream's end.
+        ended = select.poll()
+        ended.register(stream, select.POLLRDHUP)
+        assert ended.poll(PATIENCE * 1000)
+        assert stream.recv(5) == b"order"
+    verdict = program.result()
+    with promised():
+        assert verdict == "True\n"
 
 
 def test_a_python_tls_services_answer_outlasts_a_pause(lab, network):

@@ -7,6 +7,7 @@ import resource
 import ssl
 import sys
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import lanternhouse
@@ -218,6 +219,46 @@ async def paused_tls_visitor(size):
         with pytest.raises(TimeoutError):
             await far_writer.wait_closed()
         assert await host.close()
+
+
+async def greeting_meets_tls_upload(size):
+    """Prints how much the service gets, which begins to read once its greeting has arrived."""
+    async with Node("a", "network.toml") as host, Node("b", "network.toml") as visitor:
+        listener = await listen(host)
+        _, writer = await dial(visitor, listener.address)
+        far_reader, far_writer = await listener.accept()
+        near, far = writer.transport, far_writer.transport
+        server, client = tls_contexts()
+        await asyncio.gather(far_writer.start_tls(server), writer.start_tls(client))
+        far.pause_reading()
+        writer.write(bytes(int(size)))
+        writer.close()
+        far_writer.write(b"220 hello\n")
+        while not near.is_closing():
+            await asyncio.sleep(0.05)
+        far.resume_reading()
+        received = 0
+        with suppress(ConnectionResetError):
+            while block := await far_reader.read(1 << 20):
+                received += len(block)
+        with suppress(ssl.SSLError):
+            await writer.wait_closed()
+        print(received)
+
+
+async def late_tls_reader(address):
+    """Prints the node's verdict, once there is a file `read`."""
+    asyncio.constants.SSL_SHUTDOWN_TIMEOUT = 1
+    async with Node("b", "network.toml") as visitor:
+        _, writer = await dial(visitor, address)
+        await writer.start_tls(tls_contexts()[1])
+        writer.write(b"order")
+        writer.close()
+        with suppress(TimeoutError):
+            await writer.wait_closed()
+        while not Path("read").exists():
+            await asyncio.sleep(0.05)
+        print(await visitor.close())
 
 
 async def write_after_tls():
