@@ -248,7 +248,9 @@ void BackendDial::connected(std::error_code error) {
   backend_->learn(error);
   if (error) return on_failed(!means_down(error));
   backend_->last_taken_ = backend_->loop_.now();
-  backend_->patience_.note(backend_->last_taken_ - dialled_, backend_->is_distant());
+  const bool is_distant = backend_->is_distant();
+  const Duration measured = is_distant ? socket_->progress().round_trip : Duration();
+  backend_->patience_.note(backend_->last_taken_ - dialled_, measured, is_distant);
   if (place_) backend_->window_ = std::min(backend_->window_ + 1, kMostWindow);
   hand_over(pipe_of(std::move(socket_)));
 }

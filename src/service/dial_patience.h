@@ -14,13 +14,18 @@ class DialPatience {
   Duration after(int tries) const { return doubled(kLeast + 2 * round_trip_, tries / 2, kMost); }
 
   // Of a dial that worked. A line has jitter, so there one quick dial says little of the next.
-  void note(Duration taken, bool over_a_line) {
-    round_trip_ = over_a_line ? std::max(taken, round_trip_ * 63 / 64) : taken;
+  // `measured` is the kernel's round trip. A dial takes far longer than that if TCP had to repeat
+  // it, after a second. To expect that of the next would wait for the repeat at every full backlog.
+  void note(Duration taken, Duration measured, bool over_a_line) {
+    const Duration sample = std::min(taken, measured + kMostLag);
+    round_trip_ = over_a_line ? std::max(sample, round_trip_ * 63 / 64) : taken;
   }
 
  private:
   static constexpr Duration kLeast = 10ms;
   static constexpr Duration kMost = 2s;
+  // For a busy loop to notice the answer.
+  static constexpr Duration kMostLag = 50ms;
 
   Duration round_trip_ = 120ms;
 };

@@ -179,10 +179,20 @@ TEST(DialPatience, OutlastsALinesJitterAndShrinksOnASteadyOne) {
   for (int dial = 0; dial < 1000; ++dial) {
     const Duration taken = dial % 20 == 19 ? 150ms : 2ms;
     ASSERT_GT(patience.after(0), taken);
-    patience.note(taken, true);
+    patience.note(taken, taken, true);
   }
-  for (int dial = 0; dial < 300; ++dial) patience.note(1ms, true);
+  for (int dial = 0; dial < 300; ++dial) patience.note(1ms, 1ms, true);
   EXPECT_LT(patience.after(0), 15ms);
+}
+
+TEST(DialPatience, TakesNoRepeatedDialForALongLine) {
+  DialPatience patience;
+  for (int dial = 0; dial < 100; ++dial) {
+    patience.note(dial % 6 == 0 ? 1001ms : 1ms, 1ms, true);
+    ASSERT_LT(patience.after(0), 250ms);
+  }
+  patience.note(1200ms, 1200ms, true);
+  EXPECT_GT(patience.after(0), 1200ms);
 }
 
 TEST(DeafListener, OnlyABacklogThatNobodyTakesFromHasHung) {
