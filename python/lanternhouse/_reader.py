@@ -25,6 +25,11 @@ class Reader(asyncio.StreamReader):
     def exception(self) -> Any:
         return super().exception() or self._late_reset
 
+    def _replace_transport(self, transport: asyncio.BaseTransport) -> None:
+        """Newer Pythons call this after `start_tls`. By then this reader may have paused the stream
+        beneath TLS, which nothing else would resume, so it keeps to that one.
+        """
+
 
 class ServiceReader(Reader):
     """Says when its application has taken all that it was fed, or is waiting for more."""

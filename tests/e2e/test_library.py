@@ -40,6 +40,10 @@ def test_both_ends_of_a_stream_start_tls(lab, network):
     python_check(lab.folder("app"), network.file, "tls")
 
 
+def test_a_python_reader_resumes_what_it_paused_as_tls_started(lab, network):
+    python_check(lab.folder("app"), network.file, "pause_before_tls_has_started")
+
+
 @pytest.mark.parametrize("check", ["close_behind_tls", "close_at_once"])
 def test_a_closing_python_node_tells_whether_all_was_read(lab, network, check):
     python_check(lab.folder("app"), network.file, check)

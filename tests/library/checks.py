@@ -140,6 +140,24 @@ async def tls():
         await asyncio.gather(writer.wait_closed(), far_writer.wait_closed())
 
 
+async def pause_before_tls_has_started():
+    """Newer Pythons give the reader TLS's transport, though it may have paused the one beneath."""
+    if not hasattr(asyncio.StreamReader, "_replace_transport"):
+        asyncio.StreamReader._replace_transport = lambda it, new: setattr(it, "_transport", new)
+    server, client = tls_contexts()
+    async with Node("a", "network.toml") as host, Node("b", "network.toml") as visitor:
+        listener = await listen(host)
+        _, writer = await dial(visitor, listener.address)
+        far_reader, far_writer = await listener.accept()
+        far = far_writer.transport
+        await asyncio.gather(far_writer.start_tls(server), writer.start_tls(client))
+        writer.write(bytes(1_000_000))
+        while far.is_reading():
+            await asyncio.sleep(0.05)
+        far_reader._replace_transport(far_writer.transport)
+        await asyncio.wait_for(far_reader.readexactly(1_000_000), 120)
+
+
 async def close_behind_tls():
     server, client = tls_contexts()
     async with Node("a", "network.toml") as host, Node("b", "network.toml") as visitor:
