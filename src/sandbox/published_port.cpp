@@ -1,5 +1,6 @@
 #include "sandbox/published_port.h"
 
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include "base/error.h"
@@ -30,6 +31,8 @@ struct PublishedPort::Visit {
   Endpoint source;
   std::unique_ptr<Socket> dialling;
   std::optional<Pump> pump;
+  // Its first bytes were here when it was connected, and are about to be passed on.
+  bool spoke_early = false;
   bool reached_backlog = false;
   // Once the program has ended: how far its answer had got, and since when.
   std::optional<std::uint64_t> taken;
@@ -141,7 +144,8 @@ bool PublishedPort::backlog_has_room() {
   std::size_t left = *room;
   for (Visit& visit : visits_) {
     if (left == 0) break;
-    if (visit.reached_backlog || visit.pump->passed(Splice::kNear) == 0) continue;
+    const bool has_spoken = visit.spoke_early || visit.pump->passed(Splice::kNear) > 0;
+    if (visit.reached_backlog || !has_spoken) continue;
     if (visit.source.is_v4() != inside_.is_v4()) continue;
     visit.reached_backlog = !is_half_open(diagnostics_.get(), inside_, visit.source);
     if (!visit.reached_backlog) --left;
@@ -179,6 +183,8 @@ void PublishedPort::join(std::error_code error) {
   auto program = pipe_of(std::move(place->dialling));
   program->ask(0);
   place->host_descriptor = descriptor_of(*place->host);
+  int unread = 0;
+  place->spoke_early = ioctl(place->host_descriptor, FIONREAD, &unread) == 0 && unread > 0;
   auto outside = host_pipe(loop_, std::move(place->host));
   Pump& pump = place->pump.emplace(loop_, std::move(outside), std::move(program));
   pump.patience_for_near = [] { return kHostsLastBytes; };

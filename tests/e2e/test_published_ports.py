@@ -1,6 +1,7 @@
 """Bytes, ends and receipts pass through `run --publish` as they are."""
 
 import os
+import signal
 import socket
 import struct
 import subprocess
@@ -417,32 +418,72 @@ while True:
         assert read_all(host).decode() == "?" + caller
 
 
+DEFERRING = """
+import socket, sys, time
+def overflows():
+    rows = [line.split() for line in open("/proc/net/netstat")]
+    names, counts = (row for row in rows if row[0] == "TcpExt:")
+    return int(counts[names.index("ListenOverflows")])
+listener = socket.socket()
+listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 600)
+listener.bind(("", 7))
+listener.listen(int(sys.argv[1]))
+"""
+
+
+def test_visitors_who_have_spoken_take_turns_at_a_server_that_defers_accepts(lab, client):
+    """Its backlog has one place. Whoever its kernel drops waits for TCP to try again."""
+    server = DEFERRING + """
+for _ in range(61):
+    with listener.accept()[0] as stream:
+        stream.recv(1)
+    time.sleep(0.02)
+print(overflows())
+"""
+    place = ("127.0.0.1", lab.port())
+    words = ["--publish", f"7=127.0.0.1:{place[1]}", "--", sys.executable, "-uc", server, 0]
+    process = command(lab, client, "run", *words)
+    first = narrow_socket(lab)
+    eventually(lambda: first.connect_ex(place) == 0, "the published port")
+    first.sendall(b"?")
+    assert read_all(first) == b""
+    lab.callback(process.send_signal, signal.SIGCONT)
+    process.send_signal(signal.SIGSTOP)
+    os.waitpid(process.pid, os.WUNTRACED)
+    for _ in range(60):
+        lab.enter_context(socket.create_connection(place, PATIENCE)).sendall(b"?")
+    process.send_signal(signal.SIGCONT)
+    # A busy kernel can put off a packet until `run` has looked for room.
+    assert int(process.stdout.readline()) < 5
+
+
 @known_issue
 def test_a_crowd_does_not_overflow_a_published_server_that_defers_accepts(lab, client):
     """Those whom its kernel drops wait for TCP to try again, at ever longer gaps."""
-    server = """
-import socket, struct
-SO_MEMINFO = 55
-listener = socket.socket()
-listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 30)
-listener.bind(("", 7))
-listener.listen(5)
+    server = DEFERRING + f"""
+def await_(condition):
+    end = time.monotonic() + {PATIENCE}
+    while not condition() and time.monotonic() < end:
+        time.sleep(0.05)
+def connected():
+    rows = (line.split() for line in open("/proc/net/tcp"))
+    return {{row[1] for row in rows if row[2].endswith(":0007") and row[3] == "01"}}
+await_(lambda: len(connected()) > 6)
 print()
-input()
-print(struct.unpack("9I", listener.getsockopt(socket.SOL_SOCKET, SO_MEMINFO, 36))[-1])
+await_(overflows)
+print(overflows())
 """
     place = ("127.0.0.1", lab.port())
-    words = ["--publish", f"7=127.0.0.1:{place[1]}", "--", sys.executable, "-uc", server]
-    process = command(lab, client, "run", *words, bufsize=0)
-    process.stdout.readline()
+    words = ["--publish", f"7=127.0.0.1:{place[1]}", "--", sys.executable, "-uc", server, 5]
+    process = command(lab, client, "run", *words)
     crowd = [narrow_socket(lab) for _ in range(30)]
     for visitor in crowd:
         eventually(lambda: visitor.connect_ex(place) == 0, "the published port")
-    time.sleep(A_WHILE)
+    process.stdout.readline()
     for visitor in crowd:
-        visitor.sendall(b"?")
-    time.sleep(A_WHILE)
-    process.stdin.write(b"\n")
+        # The server ends at the first overflow.
+        with suppress(ConnectionError):
+            visitor.sendall(b"?")
     dropped = int(process.stdout.readline())
     with promised():
         assert dropped == 0
