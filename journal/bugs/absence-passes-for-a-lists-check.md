@@ -9,7 +9,6 @@
 
 **Cost.** Visits by name go on waiting for as long as the line fails and returns during every try.
 
-**Left.** Under `run`, a program's resolver gives up after 10 s of that wait. A longer limit in `resolv.conf` would also hold up every dropped query, and every lookup while no client runs. It was not tried.
-`test_a_lookup_under_run_waits_for_a_slow_list` is expected to fail.
+**Left at first.** Under `run`, a program's resolver gave up after 10 s of that wait. A longer limit in `resolv.conf` would also hold up every dropped query, and every lookup while no client runs. It was [mended later](run-lookups-wait-too-long.md).
 
 **Test.** In `test_names.py`, `test_a_first_fetch_that_a_sleep_interrupts_begins_again` and `test_sleep_answers_visits_that_wait_for_a_list`.

@@ -17,4 +17,4 @@
 **What failed.** A model tester found two faults of this fix. Each test was an expected failure first.
 
 - A fetch began again at each change of network, so a visit could wait for ever. It now does so three times at most: `ListFollower.ChangesOfNetworkKeepNoNameWaiting`. To repeat it only if it failed doubled the wait for a dead publisher.
-- Under `run`, the C library gave up on a name after 10 s. Its `resolv.conf` now allows for the wait: `test_a_lookup_under_run_waits_for_a_slow_list`. A resolver with limits of its own can still give up.
+- Under `run`, the C library gave up on a name after 10 s. Its `resolv.conf` now allows for the wait: `test_a_lookup_under_run_waits_for_a_slow_list`. A resolver with limits of its own can still give up. That fix [had two faults itself](run-lookups-wait-too-long.md).

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/log.h"
 #include "crypto/address.h"
 #include "proxy/failure.h"
 
@@ -9,6 +10,9 @@ namespace lh {
 namespace {
 
 constexpr Duration kAskEvery = 200ms;
+// Time for a client to restart, or to reach the network.
+constexpr Duration kPatience = 20s;
+constexpr Duration kLongestGapInFailures = 1s;
 
 }  // namespace
 
@@ -19,15 +23,34 @@ void RemoteResolver::ask(const std::string& name, const Found& found) {
 void RemoteResolver::ask(std::list<Asking>::iterator asking, const std::string& name,
                          const Found& found) {
   const Json request{{"command", "resolve"}, {"address", name}};
-  asking->question.emplace(loop_, state_, request).on_answer = [=, this](const Json& answer) {
-    const bool is_known = answer.contains("address");
-    if (!is_known && answer.value("error", "") != describe(Fault::kUnknownName).name) {
-      asking->question.reset();
-      return asking->pause.start(kAskEvery, [=, this] { ask(asking, name, found); });
+  const Time asked = loop_.now();
+  asking->question.emplace(loop_, state_, request).on_answer = [=, this](const Json& reply) {
+    Answer answer;
+    const std::string error = reply.value("error", "");
+    if (reply.contains("address")) {
+      answer.service = require_address(reply.value("address", ""));
+    } else if (error != describe(Fault::kUnknownName).name) {
+      answer.failed = gives_up(asked, error);
+      if (!answer.failed) {
+        asking->question.reset();
+        return asking->pause.start(kAskEvery, [=, this] { ask(asking, name, found); });
+      }
     }
     askings_.erase(asking);
-    found(is_known ? std::optional(require_address(answer.value("address", ""))) : std::nullopt);
+    found(answer);
   };
+}
+
+bool RemoteResolver::gives_up(Time asked, const std::string& error) {
+  if (asked > last_failure_ + kLongestGapInFailures) {
+    failing_since_ = asked;
+    warned_ = false;
+  }
+  last_failure_ = loop_.now();
+  const bool is_asleep = error == describe(Fault::kAsleep).name;
+  if (!is_asleep && last_failure_ - failing_since_ < kPatience) return false;
+  if (!std::exchange(warned_, true)) log::warning("the client cannot look up a name: {}", error);
+  return true;
 }
 
 }  // namespace lh

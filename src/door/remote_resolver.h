@@ -7,11 +7,17 @@
 
 namespace lh {
 
-// Asks whichever client runs in `state` where a name leads. While none answers,
-// it keeps asking.
+// Asks whichever client runs in `state` where a name leads. It keeps asking for a while if none
+// runs, or if that one cannot tell yet.
 class RemoteResolver {
  public:
-  using Found = std::function<void(const std::optional<ServiceKey>&)>;
+  struct Answer {
+    // Nothing for an unknown name, or after a failure.
+    std::optional<ServiceKey> service;
+    // The name may exist. The cause has been logged.
+    bool failed = false;
+  };
+  using Found = std::function<void(const Answer&)>;
 
   RemoteResolver(SystemLoop& loop, Path state) : loop_(loop), state_(std::move(state)) {}
 
@@ -25,10 +31,16 @@ class RemoteResolver {
   };
 
   void ask(std::list<Asking>::iterator asking, const std::string& name, const Found& found);
+  bool gives_up(Time asked, const std::string& error);
 
   SystemLoop& loop_;
   const Path state_;
   std::list<Asking> askings_;
+  // Of questions that have failed in a row. They share their patience, since a program's resolver
+  // repeats each several times.
+  Time failing_since_;
+  Time last_failure_ = Time::min();
+  bool warned_ = false;
 };
 
 }  // namespace lh

@@ -59,7 +59,7 @@ std::string host_in(ByteSpan query) {
 }  // namespace
 
 std::optional<Bytes> answer_dns(ByteSpan query, AddressBook& book,
-                                const std::optional<ServiceKey>& named) {
+                                const RemoteResolver::Answer& named) {
   ns_msg message{};
   ns_rr question{};
   if (!read_question(query, message, question)) return Bytes();
@@ -67,8 +67,8 @@ std::optional<Bytes> answer_dns(ByteSpan query, AddressBook& book,
   if (ns_msg_getflag(message, ns_f_rd) != 0) header.flags |= kRecursionDesired;
   // With any subdomain in front, such as the "_xmpp-server._tcp" of a question for SRV records.
   const auto parsed = parse_address(ns_rr_name(question));
-  const auto* service = named ? &*named : std::get_if<ServiceKey>(&parsed);
-  if (service == nullptr) header.flags |= ns_r_nxdomain;
+  const auto* service = named.service ? &*named.service : std::get_if<ServiceKey>(&parsed);
+  if (service == nullptr) header.flags |= named.failed ? ns_r_servfail : ns_r_nxdomain;
   // A service has no record of another type, so mail and XMPP servers fall back to its address.
   const bool found =
       service != nullptr && ns_rr_type(question) == ns_t_a && ns_rr_class(question) == ns_c_in;
@@ -80,7 +80,8 @@ std::optional<Bytes> answer_dns(ByteSpan query, AddressBook& book,
   const ByteSpan rest = query.subspan(NS_HFIXEDSZ);
   append(reply, rest.first(dn_skipname(rest.data(), ns_msg_end(message)) + NS_QFIXEDSZ));
   // A name may lead elsewhere at any time.
-  if (address) append(reply, wire::encode(AddressRecord{*address, named ? 0 : kSecondsToLive}));
+  if (address)
+    append(reply, wire::encode(AddressRecord{*address, named.service ? 0 : kSecondsToLive}));
   return reply;
 }
 
@@ -104,7 +105,8 @@ void NameServer::serve() {
   auto* const raw = reinterpret_cast<sockaddr*>(&asker);
   const ssize_t got = recvfrom(watch_.descriptor(), query.data(), query.size(), 0, raw, &size);
   if (got <= 0) return;
-  Query asked{copy_of(ByteSpan(query).first(static_cast<std::size_t>(got))), asker};
+  Query asked{copy_of(ByteSpan(query).first(static_cast<std::size_t>(got))), asker,
+              RemoteResolver::Answer()};
   const auto name = parse_name(host_in(asked.message));
   if (!name) return answer_or_wait(std::move(asked));
   if (unresolved_.size() == kMostWaiting) return;
@@ -117,14 +119,24 @@ void NameServer::serve() {
 void NameServer::look_up_next() {
   for (auto query = unresolved_.begin(); query != unresolved_.end(); ++query) {
     if (asked_.size() == kMostAsked || !asked_.insert(query->label).second) continue;
-    names_.ask(host_in(query->message), [this, query](const std::optional<ServiceKey>& named) {
-      asked_.erase(query->label);
+    names_.ask(host_in(query->message), [this, query](const RemoteResolver::Answer& named) {
+      const std::string label = query->label;
+      asked_.erase(label);
       query->named = named;
       answer_or_wait(std::move(*query));
       unresolved_.erase(query);
+      // Those behind it would fail too, one after another.
+      if (named.failed) fail_all(label);
       look_up_next();
     });
   }
+}
+
+void NameServer::fail_all(const std::string& label) {
+  unresolved_.remove_if([&](const Query& query) {
+    return query.label == label &&
+           answer({query.message, query.asker, RemoteResolver::Answer{.failed = true}});
+  });
 }
 
 void NameServer::answer_or_wait(Query query) {

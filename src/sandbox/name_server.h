@@ -13,9 +13,10 @@ namespace lh {
 
 // The reply to a DNS message, which is empty if that is no question. Nothing while the book has no
 // number for it. It asks nobody, and knows only .lantern addresses, unless the question is for a
-// name of the client's that leads to `named`.
+// name of the client's that leads to `named`. After a failure it says to try again, or a mail
+// server would bounce its mail.
 std::optional<Bytes> answer_dns(ByteSpan query, AddressBook& book,
-                                const std::optional<ServiceKey>& named = std::nullopt);
+                                const RemoteResolver::Answer& named = {});
 
 // Answers so on a free port of a UDP socket's loopback.
 class NameServer {
@@ -30,13 +31,14 @@ class NameServer {
   struct Query {
     Bytes message;
     sockaddr_in asker{};
-    std::optional<ServiceKey> named;
+    RemoteResolver::Answer named;
     // The last of its name, which is the list's if it has one.
     std::string label;
   };
 
   void serve();
   void look_up_next();
+  void fail_all(const std::string& label);
   void answer_or_wait(Query query);
   // False if it has to wait.
   bool answer(const Query& query);

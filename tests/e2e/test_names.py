@@ -4,6 +4,7 @@ import itertools
 import json
 import socket
 import subprocess
+import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import contextmanager
@@ -11,10 +12,12 @@ from types import SimpleNamespace
 
 import pytest
 from harness import PATIENCE, eventually, known_issue, promised, read_all, run
+from harness.delivery import command
 from harness.enclosed import as_user, needs_root
 
 LIST = "/.well-known/lanternhouse-names"
 GET = "GET / HTTP/1.0\r\n\r\n"
+SERVFAIL = b"2\n"
 
 
 class Pages(dict):
@@ -223,6 +226,28 @@ def test_a_lookup_under_run_waits_for_a_slow_list(lab, network, sites):
         lookup = pool.submit(run, *words, status=None)
         wait([lookup], timeout=25)
     assert lookup.result().returncode == 0
+
+
+@pytest.mark.parametrize("error", ["asleep", "not_running"])
+def test_a_lookup_under_run_is_told_that_the_client_cannot_answer(lab, network, sites, error):
+    """It asks once, so only an answer ends its wait. Mail would bounce if no such name existed."""
+    script = """
+import socket
+print()
+input()
+asker = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+question = b"\\4tips\\5paper\\7lantern\\0\\0\\1\\0\\1"
+asker.sendto(bytes([0, 1, 1, 0, 0, 1, *[0] * 6]) + question, ("127.0.0.1", 53))
+asker.settimeout(120)
+print(asker.recv(512)[3] & 15)
+"""
+    with during_first_fetch(lab, network, sites) as client:
+        words = ["run", "--", sys.executable, "-uc", script]
+        program = command(lab, client, *words, bufsize=0, stderr=subprocess.PIPE)
+        program.stdout.readline()
+        run("sleep", "--state", client.state) if error == "asleep" else client.stop()
+        code, log = program.communicate(b"\n", 2 * PATIENCE)
+    assert code == SERVFAIL and f"cannot look up a name: {error}" in log.decode()
 
 
 def test_a_slow_list_holds_up_no_other_name_under_run(lab, network, sites):

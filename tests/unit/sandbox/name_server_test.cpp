@@ -52,7 +52,7 @@ TEST(NameServer, ANameGivesItsServicesAddressForNoTime) {
   const ServiceKey service = new_service();
   const Bytes query = question("tips.paper.lantern");
   EXPECT_EQ(ask(book, query), std::pair(int{ns_r_nxdomain}, 0U));
-  const Bytes reply = answer_dns(query, book, service).value();
+  const Bytes reply = answer_dns(query, book, {service}).value();
   ns_msg message{};
   ns_rr record{};
   ASSERT_EQ(ns_initparse(reply.data(), static_cast<int>(reply.size()), &message), 0);

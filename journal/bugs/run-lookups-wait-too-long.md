@@ -1,0 +1,15 @@
+# Under `run`, lookups waited 30 to 150 s
+
+**Found by** a model tester. [The wait for a slow list](stored-list-leads-to-withdrawn-address.md) brought both faults, so no release has them.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| Of 600 threads that looked up one address at once, 332 waited 30 or 60 s, and not 5 | The name server's socket drops what overflows it, and `resolv.conf` had `timeout:30` | The timeout is the usual 5 s again. The file names the server three times, which with five attempts makes 70 s |
+| With the client asleep or stopped, a name's lookup was silent for 150 s | `run` asked again for ever after any error, and logged none | It logs the error and answers SERVFAIL: at once for `asleep`, and otherwise after 20 s of failures |
+
+**Not taken.** A larger socket buffer, which the machine's limit caps and a larger burst fills. NXDOMAIN would stop the resolver's repeats, but make a mail server bounce its mail.
+
+**Cost.** A question that is dropped still costs 5 s, as in 0.4.0. A resolver that takes the timeout for its whole wait gives up on a slow list after 5 s, also as in 0.4.0.
+An address that `run` has no number for still waits for a stopped client to return, now for 70 s.
+
+**Tests.** `test_names.py::test_a_lookup_under_run_is_told_that_the_client_cannot_answer`, of which both cases failed without the fix. Only the file's text is tested for the burst, in `test_run.py`, since its fault is one of time.
