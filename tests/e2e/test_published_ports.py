@@ -1,6 +1,7 @@
 """Bytes, ends and receipts pass through `run --publish` as they are."""
 
 import os
+import select
 import signal
 import socket
 import struct
@@ -428,6 +429,7 @@ listener = socket.socket()
 listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 600)
 listener.bind(("", 7))
 listener.listen(int(sys.argv[1]))
+print()
 """
 
 
@@ -443,6 +445,7 @@ print(overflows())
     place = ("127.0.0.1", lab.port())
     words = ["--publish", f"7=127.0.0.1:{place[1]}", "--", sys.executable, "-uc", server, 0]
     process = command(lab, client, "run", *words)
+    process.stdout.readline()
     first = narrow_socket(lab)
     eventually(lambda: first.connect_ex(place) == 0, "the published port")
     first.sendall(b"?")
@@ -476,6 +479,7 @@ print(overflows())
     place = ("127.0.0.1", lab.port())
     words = ["--publish", f"7=127.0.0.1:{place[1]}", "--", sys.executable, "-uc", server, 5]
     process = command(lab, client, "run", *words)
+    process.stdout.readline()
     crowd = [narrow_socket(lab) for _ in range(30)]
     for visitor in crowd:
         eventually(lambda: visitor.connect_ex(place) == 0, "the published port")
@@ -487,3 +491,24 @@ print(overflows())
     dropped = int(process.stdout.readline())
     with promised():
         assert dropped == 0
+
+
+@known_issue
+def test_one_stuck_worker_of_a_published_server_holds_up_only_its_own_backlog(lab, client):
+    server = """
+import socket
+stuck, well = (socket.create_server(("", 7), backlog=1, reuse_port=True) for _ in range(2))
+print()
+while True:
+    well.accept()[0].sendall(b"!")
+"""
+    place = ("127.0.0.1", lab.port())
+    words = ["--publish", f"7=127.0.0.1:{place[1]}", "--", sys.executable, "-uc", server]
+    command(lab, client, "run", *words).stdout.readline()
+    waiting = [narrow_socket(lab) for _ in range(60)]
+    for visitor in waiting:
+        eventually(lambda: visitor.connect_ex(place) == 0, "the published port")
+    while len(waiting) > 2 and (answered := select.select(waiting, [], [], 10)[0]):
+        waiting = [visitor for visitor in waiting if visitor not in answered]
+    with promised():
+        assert len(waiting) <= 2
