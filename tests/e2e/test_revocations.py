@@ -11,6 +11,7 @@ from contextlib import suppress
 import pytest
 from harness import Host, echo, eventually, known_issue, promised, read_exactly, run
 from harness.replicas import Origin, Replicas, service_of, serving, visit
+from harness.socks import SocksError
 from harness.valves import Valve
 from test_guide_developer import Control, empty_host
 from test_replace import has_borrowed, in_place
@@ -450,6 +451,29 @@ def test_revoke_holds_for_a_process_that_paused_before_it_met_its_successor(lab,
 
 def test_revoke_holds_for_a_public_process_that_paused_as_it_was_replaced(lab, site, client):
     assert not passed_after_revoke(lab, site, client, was_private=False)
+
+
+@known_issue
+def test_a_private_host_serves_during_a_replacement_though_its_arc_has_no_quorum(lab):
+    network = lab.network(relays=24)
+    site, client, valve = Replicas(lab, network), lab.client(network), Valve(lab)
+    old = site.start("a", "--private")
+    assert old.address
+    change(old, "allow", "alice", key_of(site, client.state))
+    seats = eventually(lambda: client.ask("fetch", site.address).get("directories"))
+    network.kill(*map(network.node, seats[3:]))
+    eventually(lambda: visit(client, site.address, "regular").by)
+    valve.hold()
+    has_borrowed(site.replace(old, "b", "--private", *valve.flags), old)
+    # Until the lease that came with the loan has run out.
+    time.sleep(7)
+    answer = b""
+    with suppress(OSError, SocksError), client.connect(site.address, 80, "regular") as stream:
+        stream.settimeout(3)
+        stream.sendall(b"GET / HTTP/1.0\r\n\r\n")
+        answer = stream.recv(1)
+    with promised():
+        assert answer
 
 
 def test_a_replaced_process_makes_no_private_service_public_again(lab, network, site, client):
