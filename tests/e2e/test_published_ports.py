@@ -1,5 +1,6 @@
 """Bytes, ends and receipts pass through `run --publish` as they are."""
 
+import errno
 import os
 import select
 import signal
@@ -364,6 +365,16 @@ while True:
     status = command(lab, client, "run", "--", *program).wait(PATIENCE)
     with promised():
         assert status in (0, IN_DOUBT)
+
+
+def test_a_published_port_never_listens_if_its_program_does_not(lab, client):
+    place = ("127.0.0.1", lab.port())
+    for _ in range(20):
+        process = command(lab, client, "run", "--publish", f"7=127.0.0.1:{place[1]}", "--", "true")
+        while process.poll() is None:
+            with socket.socket() as host:
+                assert host.connect_ex(place) == errno.ECONNREFUSED
+        assert process.returncode == 0
 
 
 def test_a_server_on_the_first_address_of_localhost_is_published(lab, client):
