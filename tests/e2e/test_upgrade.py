@@ -145,8 +145,12 @@ def test_every_node_is_upgraded_under_load_and_some_go_back(lab):
         else:
             for each in load.ending_with[node]:
                 each.finish()
-            later.restart(node, program)
-            node.wait_until_ready() if isinstance(node, Client) else node.address
+            if isinstance(node, Client):
+                later.restart(node, program)
+                node.wait_until_ready()
+            else:
+                later.replace(node, program)
+                assert node.address
             for each in load.ending_with[node]:
                 each.start()
         load.await_progress()

@@ -1,5 +1,6 @@
 """The stand-in for a later release that tests/next builds."""
 
+import copy
 import os
 from pathlib import Path
 from typing import Any
@@ -38,6 +39,14 @@ class NextRelease:
         daemon.stop()
         daemon.command[0], daemon.env = str(program), self.env
         daemon.start()
+
+    def replace(self, host: Daemon, program: Path) -> None:
+        """With no outage. `host` then stands for the new process."""
+        old = copy.copy(host)
+        words = [word for word in host.command[1:] if word != "--replace"]
+        host.command, host.env = [str(program), *words, "--replace"], self.env
+        host.start()
+        assert old.wait() == 0
 
     def recorded(self, verb: str) -> list[tuple[str, ...]]:
         """The other words of each line that begins with `verb`."""
