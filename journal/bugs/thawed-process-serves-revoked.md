@@ -11,7 +11,7 @@ A public service has no lease at all. The news that it was private waited on the
 **Fix, if it was private.** A process has a lease from the moment that it lends its folder. Until it meets another process, only a quorum of directories renews that.
 
 **Fix, if it was public.** Every stream now passes the gate. While a process has lent its folder, the gate is open only if the socket for successors was quiet for 20 ms within the last 2 s, which shows that nothing waited there unread.
-Further loops go by the first one's finding. A successor sends its news up to 5 s after it has taken the place, and until then confirms no revocation to other hosts. That gap was found by reading, and only a unit test shows it.
+Further loops go by the first one's finding. [revoke-outruns-news](revoke-outruns-news.md) has what the successor must wait for.
 
 **What failed.** Shutting the gate after a freeze changed nothing while public streams did not pass it.
 

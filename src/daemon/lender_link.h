@@ -13,6 +13,8 @@ class LenderLink {
   void send(const Json& request);
   // Every request has been answered.
   bool is_idle() const { return unanswered_ == 0; }
+  // The other process can read every request, even if this one ends.
+  bool is_written() const { return unsent_.empty(); }
 
   Callback<const Json&> on_answer;
   Callback<> on_ended;

@@ -54,14 +54,18 @@ void Predecessors::connected(Place process, const Path& socket, std::error_code 
       log::warning("cannot reach the replaced process at {}: {}", socket.string(), error.message());
     }
     processes_.erase(process);
-    return;
+    return review_debt();
   }
   LenderLink& link = process->link.emplace(std::move(process->dial));
   link.on_answer = [this](const Json& answer) {
     for (const std::string& place : answer.value("occupied", std::vector<std::string>()))
       host_.loop_commons()->record_of(place)->occupied = loop_.now();
+    review_debt();
   };
-  link.on_ended = [this, process] { processes_.erase(process); };
+  link.on_ended = [this, process] {
+    processes_.erase(process);
+    review_debt();
+  };
   flush();
   ask();
 }
@@ -71,7 +75,6 @@ void Predecessors::take_place() {
   for (const std::string& name : host_.names()) tell_access(name);
   host_.on_installed = lifetime_.guard(std::bind_front(&Predecessors::tell_access, this));
   flush();
-  host_.loop_commons()->owes_news = false;
 }
 
 void Predecessors::note_lender_left() {
@@ -89,7 +92,10 @@ void Predecessors::tell_access(const std::string& name) {
 
 void Predecessors::tell(const Json& news) {
   if (replaced_) return;
-  for (Contact& process : processes_) process.unsent.push_back(news);
+  for (Contact& process : processes_) {
+    process.unsent.push_back(news);
+    process.heeds_by = Time::max();
+  }
   pass_on(news);
 }
 
@@ -103,11 +109,26 @@ void Predecessors::flush() {
     if (!in_place_ || !process.link) continue;
     for (const Json& news : std::exchange(process.unsent, {})) process.link->send(news);
   }
+  review_debt();
   if (!lender_left_ || !older_) return;
   for (const Json& news : std::exchange(for_older_, {})) older_->take(news);
 }
 
+void Predecessors::review_debt() {
+  if (!in_place_) return;
+  bool owes = false;
+  for (Contact& process : processes_) {
+    if (process.link && process.link->is_written()) {
+      const Duration wait = process.link->is_idle() ? Duration() : LoopCommons::kLongestBacklog;
+      process.heeds_by = std::min(process.heeds_by, loop_.now() + wait);
+    }
+    owes |= process.heeds_by > loop_.now();
+  }
+  host_.loop_commons()->owes_news = owes;
+}
+
 void Predecessors::ask() {
+  review_debt();
   host_.loop_commons()->has_predecessor = !processes_.empty();
   if (!processes_.empty()) next_question_.start(kOccupiedGap, [this] { ask(); });
   for (Contact& process : processes_) {

@@ -43,12 +43,16 @@ class Predecessors {
     std::unique_ptr<Socket> dial;
     std::optional<LenderLink> link;
     std::vector<Json> unsent;
+    // By then it has acted on the news, or passes no byte until it has. The latest time while
+    // some is unwritten.
+    Time heeds_by = Time::min();
   };
   using Place = std::list<Contact>::iterator;
 
   void connected(Place process, const Path& socket, std::error_code error);
   void tell_access(const std::string& name);
   void flush();
+  void review_debt();
   void ask();
 
   Loop& loop_;

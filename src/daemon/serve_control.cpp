@@ -55,10 +55,12 @@ Json revocation_outcome(const std::string& client, const RevocationReach& reach)
   Json outcome{{"revoked", client}, {"unconfirmed", reach.unconfirmed}};
   if (!reach.forgotten.empty()) outcome["forgotten"] = reach.forgotten;
   std::vector<std::string> unknown;
-  unknown.reserve(reach.unconfirmed.size() + 1);
+  unknown.reserve(reach.unconfirmed.size() + 2);
   for (const std::string& id : reach.unconfirmed)
     unknown.push_back(fmt::format("instance {} has not answered that it has stored this", id));
   if (!reach.has_looked) unknown.emplace_back("no directory has said which other hosts there are");
+  if (reach.owes_news)
+    unknown.emplace_back("a process that this one has replaced is frozen, so wake it or kill it");
   if (unknown.empty()) return outcome;
   outcome.update(failure(
       "unconfirmed",

@@ -82,9 +82,11 @@ class LoopCommons {
   std::atomic<Time> lent_at;
   // While it is lent: it has acted on all that its successors had told it by then.
   std::atomic<Time> caught_up_at;
+  // Its streams wait once that is this long ago.
+  static constexpr Duration kLongestBacklog = 2s;
   // One that this has replaced still drains, with visitors that no record here counts.
   std::atomic<bool> has_predecessor = false;
-  // This has taken another's place, and has yet to tell it which services are private now.
+  // One that this has replaced may still pass bytes for a service that it should have ended.
   std::atomic<bool> owes_news = false;
 
  private:

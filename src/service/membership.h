@@ -157,7 +157,7 @@ class Membership {
   std::function<bool(const InstanceId&)> is_own_loop = [](const InstanceId&) { return false; };
   // By InstanceId::host, each further loop that this host has or may once have had.
   std::function<Hosts()> further_loops = [] { return Hosts(); };
-  // An earlier run of this host may still take the service for public, and has not been told.
+  // As LoopCommons::owes_news. No revocation holds on this host until then.
   std::function<bool()> owes_news = [] { return false; };
 
  private:

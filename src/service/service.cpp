@@ -16,8 +16,6 @@ constexpr Duration kLongAbsence = 10s;
 constexpr Duration kLongestHandOver = 5s;
 // A descriptor that has failed gets this long, before the other instances are asked to publish it.
 constexpr Duration kStuckAfter = 5s;
-// Shorter than a lease, which `revoke` waits out for a process that has fallen silent.
-constexpr Duration kLongestBacklog = 2s;
 constexpr Duration kBacklogPoll = 10ms;
 // It yields this long before its signing keys run out.
 constexpr auto kKeysMargin = 30s;
@@ -221,7 +219,8 @@ bool Service::is_list_fresh() {
 
 // While this process was frozen, a successor may have made the service private, or ended it.
 bool Service::is_caught_up() {
-  if (!loops().lent || loops().caught_up_at.load() > origin_.loop().now() - kLongestBacklog)
+  if (!loops().lent ||
+      loops().caught_up_at.load() > origin_.loop().now() - LoopCommons::kLongestBacklog)
     return true;
   if (!catching_up_.running()) catching_up_.start(kBacklogPoll, [this] { gate_.review(); });
   return false;

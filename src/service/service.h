@@ -57,6 +57,8 @@ struct RevocationReach {
   std::vector<std::string> unconfirmed;
   // Unless a directory has answered, there may be more.
   bool has_looked = false;
+  // As LoopCommons::owes_news.
+  bool owes_news = false;
   // The hosts that it has just given up.
   std::vector<std::string> forgotten;
 };

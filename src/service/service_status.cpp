@@ -26,7 +26,7 @@ Json describe(const InstanceId& id, const wire::Priority& priority, bool serving
 void Service::await_revocations(bool forget_silent,
                                 std::function<void(const RevocationReach&)> done) {
   siblings_.await_confirmations([this, forget_silent, done = std::move(done)](bool has_looked) {
-    RevocationReach reach{.has_looked = has_looked};
+    RevocationReach reach{.has_looked = has_looked, .owes_news = membership_.owes_news()};
     // One that is cut off itself hears from nobody.
     if (forget_silent && has_looked) {
       for (const std::uint32_t host : membership_.forget_silent_hosts())

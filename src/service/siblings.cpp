@@ -462,7 +462,8 @@ void Siblings::answer_waiters() {
     const Time began = waiters_.front().began;
     const bool is_due = began + kLongestConfirmation <= now();
     const bool has_looked = learned_ >= began || (is_due && hinted_ && lookup_began_ >= began);
-    const bool is_held = membership_.unconfirmed().empty() && now() >= dropped_lease_end_;
+    const bool is_held = membership_.unconfirmed().empty() && now() >= dropped_lease_end_ &&
+                         !membership_.owes_news();
     if (!is_due && !(has_looked && is_held)) return;
     const auto done = std::move(waiters_.front().done);
     waiters_.erase(waiters_.begin());

@@ -1,11 +1,13 @@
 """What a host must still learn from, and tell to, the replaced processes that drain."""
 
 import os
+import shutil
 import signal
 import subprocess
 import sys
 import time
 from contextlib import suppress
+from pathlib import Path
 
 import pytest
 from harness import BINARY, PATIENCE, echo, eventually, run
@@ -13,6 +15,7 @@ from harness.clocks import wrong_by
 from harness.replicas import Origin, Replicas, visit
 from harness.servers import running
 from harness.valves import Valve
+from test_guide_developer import Control
 from test_health import host_one_worker, paused_upload, stays_well
 from test_replace import echoes, has_borrowed, in_place
 
@@ -157,6 +160,56 @@ def test_a_public_stream_outlasts_its_processs_pause_and_a_successor_that_hangs_
     new.kill()
     time.sleep(3)
     assert echoes(stream)
+
+
+def test_revoke_outwaits_a_short_pause_of_a_process_that_is_no_sibling(lab, network, client):
+    got, site = [], Replicas(lab, network)
+
+    def keep_and_echo(stream):
+        while block := stream.recv(99):
+            got.append(block)
+            stream.sendall(block)
+
+    flags = "--private", f"--port=7={lab.backend(keep_and_echo).target}", "--drain=10m"
+    old, keys = site.start("a", *flags), site.supersede()
+    assert old.address
+    key = run("client", "key", site.address, "--state", client.state).stdout.strip()
+    run("service", "allow", "default", "alice", key, "--state", old.state)
+    stream = lab.enter_context(client.connect(site.address, 7))
+    stream.sendall(b"1")
+    assert stream.recv(1) == b"1"
+    site.replace(old, "new", *flags)
+    has_left(old)
+    old.pause()
+    (old.state / "keys/default.key").unlink()
+    shutil.copy(keys, old.state / "keys")
+    run("reload", "--state", old.state)
+    revoke = "service", "revoke", "default", "alice", "--state", old.state
+    eventually(lambda: run(*revoke, status=None).returncode == 0)
+    with suppress(ConnectionError):
+        stream.sendall(b"late")
+    time.sleep(0.3)
+    old.resume()
+    assert old.wait() == 0 and got == [b"1"]
+
+
+def test_revoke_fails_while_news_does_not_fit_a_frozen_processs_socket(lab, network, client):
+    club = Club(lab, network, client)
+    club.replace()
+    has_left(club.first)
+    club.first.pause()
+    control = Control(club.host)
+    # Each write takes more than this of the socket's buffer.
+    for _ in range(int(Path("/proc/sys/net/core/wmem_default").read_text()) // 500):
+        assert control.ask(command="reload")["reloaded"]
+    club.admit("private")
+    run("reload", "--state", club.host.state)
+    run("service", "allow", "club", "alice", club.key, "--state", club.host.state)
+    revoke = "service", "revoke", "club", "alice", "--state", club.host.state
+    assert "is frozen" in run(*revoke, status=1).stderr
+    club.first.resume()
+    eventually(lambda: run(*revoke, status=None).returncode == 0)
+    assert not club.is_served() and club.first.wait() == 0
 
 
 def test_a_start_after_a_crash_finds_the_process_that_still_drains(lab, network, client):
