@@ -171,8 +171,9 @@ std::vector<std::string> Testnet::add(std::size_t relays) {
 
 void Testnet::down() {
   for (const Node& node : record_.nodes) {
-    node.process.signal(SIGTERM);
+    // In this order, since SIGCONT can hang a sanitized program that is exiting.
     node.process.signal(SIGCONT);
+    node.process.signal(SIGTERM);
   }
   const Time deadline = Clock::now() + kLongestStop;
   for (const Node& node : record_.nodes) {

@@ -452,7 +452,7 @@ def test_an_old_process_that_freezes_holds_nothing_up_and_never_writes_again(sit
     assert new.ask("reload")["reloaded"]
     new.stop()
     before = stamps(old.state)
-    old.signal(signal.SIGCONT)
+    old.resume()
     assert old.wait() == 0 and stamps(old.state) == before
 
 

@@ -83,13 +83,13 @@ def test_a_revocation_binds_a_process_that_was_not_private_two_restarts_ago(
     second = club.replace()
     has_left(club.first)
     if frozen:
-        club.first.signal(signal.SIGSTOP)
+        club.first.pause()
     club.replace()
     assert second.wait() == 0
     assert frozen or club.is_served()
     club.admit("private")
     assert club.host.ask("reload")["reloaded"]
-    club.first.signal(signal.SIGCONT)
+    club.first.resume()
     club.revoke()
     assert not club.is_served()
     assert club.first.wait() == 0 and not list(club.first.state.glob("replaced-*"))

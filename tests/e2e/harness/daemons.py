@@ -42,7 +42,7 @@ class Daemon:
                 self.command, stdin=subprocess.DEVNULL, stdout=stdout, stderr=log, env=self.env
             )
         self.pid = self._process.pid
-        self._collected = False
+        self._collected = self._paused = False
 
     def lines(self) -> list[str]:
         """The whole lines on its standard output since it last started. It must be running."""
@@ -69,12 +69,16 @@ class Daemon:
 
     def signal(self, number: int) -> None:
         self._process.send_signal(number)
+        self._paused |= number == signal.SIGSTOP
 
     def pause(self) -> None:
         self.signal(signal.SIGSTOP)
 
     def resume(self) -> None:
-        self.signal(signal.SIGCONT)
+        # SIGCONT hangs LeakSanitizer's check for good, if the process is just exiting.
+        if self._paused:
+            self._paused = False
+            self.signal(signal.SIGCONT)
 
     def wait(self) -> int:
         self._collected = True
