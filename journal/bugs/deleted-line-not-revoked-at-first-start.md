@@ -6,7 +6,7 @@
 
 **Cause.** A deletion is found by comparing the list with `NAME.listed`. That file is outside `keys/`, and 0.4.0 kept no names in it.
 
-**Fix, for a restore.** `keys/NAME.hosts` carries the keys that were last applied, and a host with no record of its own compares with those. Its format is now 2. The first try kept the number, and a model tester found that the files of earlier builds then passed for damaged.
+**Fix, for a restore.** `keys/NAME.hosts` carries the keys that were last applied, and a host with no record of its own compares with those. No release has had that file, so its format keeps its number. One that an unreleased build wrote passes for damaged, as a model tester found.
 
 **Cost.** A spare that is made from a copy of `keys/`, and given a shorter list by hand, now revokes the rest on every host, as it would have after its first start. Its disk is the same as a restored host's, so one meaning had to be chosen.
 The manual has always said that deleting a client revokes it, and a wrong revocation is the lesser harm. A copy without the list revokes nobody.

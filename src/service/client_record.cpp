@@ -29,15 +29,6 @@ struct Stored {
   LH_FIELDS(format, decisions, checksum)
 };
 
-struct HostsWithoutNames {
-  static constexpr std::string_view kFormat = "hosts 1";
-
-  Digest service;
-  Hosts hosts;
-  Revocations::List own;
-  LH_FIELDS(service, hosts, own)
-};
-
 Digest checksum_of(const ClientDecisions& decisions) {
   return hash("client decisions 2", {wire::encode(decisions)});
 }
@@ -308,8 +299,6 @@ ClientDecisions load_decisions(const Path& file) {
 }
 
 StoredHosts load_hosts(const Path& file) {
-  if (const auto old = wire::restore_if_in_format<HostsWithoutNames>(file))
-    return {old->service, old->hosts, old->own};
   return wire::restore<StoredHosts>(file).value_or(StoredHosts());
 }
 

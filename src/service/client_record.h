@@ -60,7 +60,7 @@ struct ClientDecisions {
 
 // What a backup or a new host needs of those.
 struct StoredHosts {
-  static constexpr std::string_view kFormat = "hosts 2";
+  static constexpr std::string_view kFormat = "hosts 1";
 
   Digest service;
   Hosts hosts;

@@ -4,8 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "directory/any_key.h"
-#include "support/temp_folder.h"
-#include "wire/stored.h"
+#include "wire/codec.h"
 
 namespace lh {
 namespace {
@@ -132,18 +131,6 @@ TEST(ClientRecord, TheSettingThatRelease040StoredStillCounts) {
   record = restarted(wire::encode(*any_key()));
   record.follow({}, {}, kNow);
   EXPECT_TRUE(record.revocations().all().empty());
-}
-
-TEST(ClientRecord, AFileOfHostsWithoutNamesStillOpens) {
-  const TempFolder folder;
-  Bytes body = wire::encode(Digest{{1}});
-  append(body, wire::encode(Hosts{7, 8}));
-  append(body, wire::encode(Revocations::List()));
-  replace_file(folder.path() / "hosts", wire::frame_stored("hosts 1", body));
-  const StoredHosts read = load_hosts(folder.path() / "hosts");
-  EXPECT_EQ(read.service, Digest{{1}});
-  EXPECT_EQ(read.hosts, (Hosts{7, 8}));
-  EXPECT_FALSE(read.named);
 }
 
 // A known issue: the promise is expected to fail.
