@@ -20,4 +20,4 @@ The fix stays, since a client who is wrongly served is worse than one who must b
 0.4.0 stores a named client's key only in that list. So the first host has the same files in both, the second has the same list and revocations, and once the second has published, the descriptor is the same too. Yet Bob must be revoked in one history, and must not be in the other.
 The changelog's steps for the upgrade say so.
 
-**Test.** `test_a_line_deleted_before_a_restored_hosts_first_start_revokes` and `test_a_host_restored_without_its_list_revokes_nobody`. Expected to fail: `test_a_line_deleted_before_the_first_start_after_an_upgrade_revokes`, which removes the files that 0.4.0 lacked, and `ClientRecord.ABackupWithAnUnappliedDeletionCanUndoALaterAllow`. `ClientRecord.AFileOfHostsWithoutNamesStillOpens` has the old format.
+**Test.** `test_a_line_deleted_before_a_restored_hosts_first_start_revokes` and `test_a_host_restored_without_its_list_revokes_nobody`. Expected to fail: `test_a_line_deleted_before_the_first_start_after_an_upgrade_revokes`, which removes the files that 0.4.0 lacked, and `ClientRecord.ABackupWithAnUnappliedDeletionCanUndoALaterAllow`.
