@@ -10,10 +10,11 @@ A public service has no lease at all. The news that it was private waited on the
 
 **Fix, if it was private.** A process has a lease from the moment that it lends its folder. Until it meets another process, only a quorum of directories renews that.
 
-**Fix, if it was public.** Every stream now passes the gate. While a process has lent its folder, the gate is open only if the socket for successors was quiet for 20 ms within the last 2 s, which shows that nothing waited there unread.
+**Fix, if it was public.** Every stream now passes the gate. While a process has lent its folder, the gate is open only if, in some 20 ms of the last 2 s, each connection to the socket for successors stood still or ran out of input, which shows that nothing waited there unread.
 Further loops go by the first one's finding. [revoke-outruns-news](revoke-outruns-news.md) has what the successor must wait for.
 
 **What failed.** Shutting the gate after a freeze changed nothing while public streams did not pass it.
+The next version wanted 20 ms with no request at all. A model tester starved a draining process, or reloaded its successor in a loop, and its streams stalled and were reset. `test_a_stream_goes_on_while_its_process_is_asked_without_pause` has that.
 
 **Rejected.** A lease for public streams would stall them whenever the successor hangs and the directories are slow. A fixed wait after each freeze would have to be 5 s, which is all of the default drain.
 

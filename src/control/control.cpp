@@ -72,6 +72,7 @@ class ControlConnection : public std::enable_shared_from_this<ControlConnection>
   }
 
   bool awaits(std::uint64_t number) const { return waiting_.contains(number); }
+  bool has_caught_up(std::uint64_t since) const { return stepped_ <= since || drained_ > since; }
   bool listens() const { return listens_; }
   void announce(const Json& event) {
     if (!listens_) return;
@@ -98,7 +99,7 @@ class ControlConnection : public std::enable_shared_from_this<ControlConnection>
   }
 
   void step() {
-    ++server_.steps_;
+    stepped_ = ++server_.steps_;
     done_.clear();
     if (!output_.empty()) return write();
     const bool in_order = !waiting_.empty() && waiting_.rbegin()->second.id.is_null();
@@ -142,7 +143,10 @@ class ControlConnection : public std::enable_shared_from_this<ControlConnection>
   void read() {
     ByteArray<4096> block{};
     const Transfer got = socket_->read(block);
-    if (got.status == Transfer::kWouldBlock) return socket_->when_readable([this] { step(); });
+    if (got.status == Transfer::kWouldBlock) {
+      drained_ = stepped_;
+      return socket_->when_readable([this] { step(); });
+    }
     if (got.status == Transfer::kDone) {
       input_ += text_of(ByteSpan(block).first(got.size));
     } else {
@@ -163,6 +167,9 @@ class ControlConnection : public std::enable_shared_from_this<ControlConnection>
   Timer next_;
   std::string input_;
   std::string output_;
+  // ControlServer::steps at its last step, and at the last that found nothing to read.
+  std::uint64_t stepped_ = ++server_.steps_;
+  std::uint64_t drained_ = 0;
   std::uint64_t taken_ = 0;
   std::map<std::uint64_t, Request> waiting_;
   std::vector<Request> done_;
@@ -286,7 +293,6 @@ void ControlServer::close() {
 }
 
 void ControlServer::accept(std::unique_ptr<Socket> socket) {
-  ++steps_;
   const auto connection = std::make_shared<ControlConnection>(*this, std::move(socket));
   if (connections_.size() >= kMostConnections) {
     connection->refuse("busy", "the daemon has too many control connections");
@@ -296,6 +302,11 @@ void ControlServer::accept(std::unique_ptr<Socket> socket) {
 
 void ControlServer::announce(const Json& event) {
   for (const auto& [key, connection] : connections_) connection->announce(event);
+}
+
+bool ControlServer::has_caught_up(std::uint64_t since) const {
+  return std::ranges::all_of(connections_,
+                             [since](const auto& it) { return it.second->has_caught_up(since); });
 }
 
 bool ControlServer::has_listeners() const {

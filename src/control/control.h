@@ -70,6 +70,8 @@ class ControlServer {
   Callback<> on_listener;
   // Rises whenever it accepts, reads, handles or writes anything.
   std::uint64_t steps() const { return steps_; }
+  // Whether each connection has, since `steps` gave that, either stood still or run out of input.
+  bool has_caught_up(std::uint64_t since) const;
   // Stops listening, and ends every connection but the one that `kept` came by.
   void close_all_but(const Reply& kept);
   // Ends every connection and drops the handlers, before what they refer to is destroyed.

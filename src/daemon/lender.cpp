@@ -16,7 +16,7 @@ namespace {
 // For requests that are on their way here.
 constexpr Duration kLastRequests = 1s;
 // The loop looks at its sockets at least once in this time, or else runs no timer.
-constexpr Duration kQuietSpell = 20ms;
+constexpr Duration kBacklogGap = 20ms;
 
 bool leads_to(const Path& path, int open_folder) {
   struct stat named {};
@@ -132,8 +132,8 @@ void Lender::answer_successors(const Reply& borrower) {
 // It asks nothing of a successor, so one that hangs or dies holds up no stream.
 void Lender::watch_backlog() {
   const Time began = daemon_.loop().now();
-  backlog_watch_.start(kQuietSpell, [this, began, steps = successors_->steps()] {
-    if (successors_->steps() == steps) host_.loop_commons()->caught_up_at = began;
+  backlog_watch_.start(kBacklogGap, [this, began, steps = successors_->steps()] {
+    if (successors_->has_caught_up(steps)) host_.loop_commons()->caught_up_at = began;
     watch_backlog();
   });
 }

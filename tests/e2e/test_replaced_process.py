@@ -3,9 +3,12 @@
 import os
 import shutil
 import signal
+import socket
 import subprocess
 import sys
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
@@ -210,6 +213,36 @@ def test_revoke_fails_while_news_does_not_fit_a_frozen_processs_socket(lab, netw
     club.first.resume()
     eventually(lambda: run(*revoke, status=None).returncode == 0)
     assert not club.is_served() and club.first.wait() == 0
+
+
+def test_a_stream_goes_on_while_its_process_is_asked_without_pause(lab, network, client):
+    site = Replicas(lab, network)
+    flags = f"--port=7={lab.backend(echo).target}", "--drain=10m"
+    old = site.start("a", *flags)
+    stream = lab.enter_context(client.connect(old.address, 7))
+    assert echoes(stream)
+    site.replace(old, "a", *flags)
+    has_left(old)
+    over, folder = threading.Event(), os.open(old.state, os.O_PATH)
+    lab.callback(os.close, folder)
+
+    def chatter(path):
+        with socket.socket(socket.AF_UNIX) as link, link.makefile("rb") as answers:
+            link.connect(f"/proc/self/fd/{folder}/{path.name}")
+            while not over.wait(0.002):
+                link.sendall(b'{"command": "occupied"}\n')
+                answers.readline()
+
+    with ThreadPoolExecutor() as pool:
+        talks = [pool.submit(chatter, path) for path in old.state.glob("replaced-*")]
+        try:
+            # Longer than a process trusts its last look at its successors' news.
+            time.sleep(3)
+            for _ in range(20):
+                assert echoes(stream)
+        finally:
+            over.set()
+    assert [talk.result() for talk in talks] == [None]
 
 
 def test_a_start_after_a_crash_finds_the_process_that_still_drains(lab, network, client):
