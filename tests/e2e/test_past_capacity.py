@@ -1,6 +1,7 @@
 """Hosts and networks that are offered more than their lines carry, in the seeded simulation."""
 
 import json
+import statistics
 import subprocess
 
 import pytest
@@ -277,3 +278,39 @@ def test_silent_relays_fail_no_owed_fetch_in_a_full_network(tmp_path):
 def test_a_network_serves_its_capacity_in_a_surge_and_then_recovers(tmp_path):
     report = simulate(tmp_path, (ROOT / "scenarios/surge-small.toml").read_text())
     assert report["goals"] and all(goal["met"] for goal in report["goals"]), report["goals"]
+
+
+@pytest.fixture(scope="module")
+def report_of_churn(tmp_path_factory):
+    """The relays and visits of the rig's `churn`, whose relay also freezes 2.6 s before a slice."""
+    scenario = f"""
+        duration_s = 40
+        warm_up_s = 60
+        lead_in_s = 10
+        machines = [
+          {{ name = "authority", authorities = 1 }},
+          {{ name = "relays", count = 60, relays = 60 }},
+          {{ name = "hosts", count = 20, hosts = 20, services = 200 }},
+          {{ name = "clients", count = 18, clients = 1800, wrong_clocks = 0 }},
+        ]
+        traffic = [{visits(50)}, {{ kind = "dead", rate = 2 }}]
+        faults = [{{ kind = "freeze", count = 1, at_s = 17.4 }}]
+    """
+    report = simulate(tmp_path_factory.mktemp("churn"), scenario)
+    assert report["groups"]["visits"]["success"] > 0.99, report["groups"]
+    return report
+
+
+@known_issue
+@pytest.mark.xdist_group("churn")
+def test_not_found_takes_a_quarter_of_a_second(report_of_churn):
+    with promised():
+        assert report_of_churn["groups"]["dead"]["p50_s"] <= 0.25
+
+
+@known_issue
+@pytest.mark.xdist_group("churn")
+def test_a_frozen_relay_slows_no_visit_that_begins_over_two_seconds_later(report_of_churn):
+    p99s = {each["at_s"]: each["groups"]["visits"]["p99_s"] for each in report_of_churn["slices"]}
+    with promised():
+        assert p99s[20] <= 1.5 * statistics.median(p99s.values()), p99s

@@ -1,6 +1,7 @@
 """What a host must still learn from, and tell to, the replaced processes that drain."""
 
 import os
+import select
 import shutil
 import signal
 import socket
@@ -15,6 +16,7 @@ from pathlib import Path
 import pytest
 from harness import BINARY, PATIENCE, echo, eventually, run
 from harness.clocks import wrong_by
+from harness.known import known_issue, promised
 from harness.replicas import Origin, Replicas, visit
 from harness.servers import running
 from harness.valves import Valve
@@ -60,6 +62,21 @@ class Club:
 
 def has_left(host):
     eventually(lambda: "has taken this host's place" in host.log.read_text())
+
+
+@known_issue
+def test_a_process_that_drains_keeps_its_streams_through_a_pause(lab, network, client):
+    club = Club(lab, network, client)
+    club.replace()
+    has_left(club.first)
+    club.first.signal(signal.SIGSTOP)
+    try:
+        # A session has 45 s to resume.
+        was_reset = select.select([club.stream], [], [], 30)[0]
+    finally:
+        club.first.signal(signal.SIGCONT)
+    with promised():
+        assert not was_reset
 
 
 @pytest.mark.parametrize("by", ["restart", "reload"])

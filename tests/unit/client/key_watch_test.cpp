@@ -1,5 +1,6 @@
 #include "client/key_watch.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "mock_network.h"
@@ -192,6 +193,16 @@ TEST_F(KeyWatchTest, AnInstanceThatIsNotListedLastsUntilTheOldPeriodExpires) {
   network.presence = LookupResult::Outcome::kFound;
   run(KeyWatch::kLife);
   EXPECT_TRUE(watch.superseded());
+}
+
+// A known issue: the session is expected to end, though its host's keys are good.
+TEST_F(KeyWatchTest, ADescriptorWithNoRoomForItsInstanceCanEndIt) {
+  oldest = present = Period{2};
+  publish(present, 63, kOther);
+  std::get<DescriptorContents>(published.at(present).reading)
+      .instances.resize(kMostInstances, {.id = kOther});
+  run(KeyWatch::kLife);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(watch.superseded()), "superseded");
 }
 
 TEST_F(KeyWatchTest, AHostThatWasFoundByAFastClockMustBeListedNow) {

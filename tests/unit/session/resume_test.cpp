@@ -190,6 +190,21 @@ TEST(Resume, WithNoNewCircuitBothEndsResetWithinAMinute) {
   }
 }
 
+// A known issue: the reset within a minute is expected to fail.
+TEST(Resume, AFrozenHostCanResetAStreamAfterOverAMinute) {
+  World world;
+  world.reachable = false;
+  Talk& talk = world.open();
+  world.clock.advance(1s);
+  world.circuit->freeze();
+  world.clock.advance(53s);
+  world.clock.stall(10s);
+  const bool in_time = talk.backend.saw_reset;
+  world.clock.advance(1ms);
+  ASSERT_TRUE(talk.backend.saw_reset) << "It is reset as soon as its host wakes";
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(in_time), "in_time");
+}
+
 TEST(Resume, APathThatBreaksAgainAndAgainIsMendedAtOnce) {
   World world;
   Talk& talk = world.open();
