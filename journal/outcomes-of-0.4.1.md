@@ -59,6 +59,10 @@ A model reader numbered them: known issues (K), unlisted bugs (U), loosened test
 | X27 | Fixed in part | [reload-resets-other-loops](bugs/reload-resets-other-loops.md) |
 | K2, C5 | Tried and failed | [forward-drops-owner-unless-root](bugs/forward-drops-owner-unless-root.md) |
 | K8, K17, U42, U56 | Tried and failed | [hedges-tip-a-full-network](bugs/hedges-tip-a-full-network.md) |
+| K7 | Tried and failed | [known-a15-a18-saturated-relays](bugs/known-a15-a18-saturated-relays.md) |
+| K9 | Tried and failed | [flapping-slow-guard](bugs/flapping-slow-guard.md). [A patch](slow-host-is-busy.patch) cut the bad runs from 45 to 6 in 200, on the seeds that it was tuned on. It is not in the release |
+| K14 | Tried and failed | [longer-line-taken-for-a-queue](bugs/longer-line-taken-for-a-queue.md). A patch mends it for idle nodes only, and is not in the release |
+| K19 | Tried and failed | [paused-peer-vanishes](bugs/paused-peer-vanishes.md), in a script and not in the product |
 | K12 | Tried and failed | [many-sessions-take-all](bugs/many-sessions-take-all.md) |
 | K20, C7, W11 | Tried and failed | [quota-passed-by-visitors](bugs/quota-passed-by-visitors.md), in an earlier release |
 | U23 | Tried and failed | [plain-name-cannot-resume](bugs/plain-name-cannot-resume.md) |
@@ -91,13 +95,10 @@ A model reader numbered them: known issues (K), unlisted bugs (U), loosened test
 | U54, T23 | No bug | The late voter is told that the motion was carried |
 | T9b, T13, T14, T19, T20, T21, T22 | No bug | [loosened-tests](loosened-tests.md) |
 | W2, W3, W4, W6, W7, W10, W13, W14, W15, W16, W17, W18, W19, W21, W22, W23, W24, W25 | No bug | The changelog says what users gain |
-| K7, U37, U41 | Not reached | Weighed only on paper: [hedges-tip-a-full-network](bugs/hedges-tip-a-full-network.md) |
+| U37, U41 | Not reached | Weighed only on paper: [hedges-tip-a-full-network](bugs/hedges-tip-a-full-network.md) |
 | K24, K34, K36 | Not reached | Weighed only on paper: [known-a19-forks](bugs/known-a19-forks.md), [known-a35-wrong-period](bugs/known-a35-wrong-period.md), [known-a20-upgrade-mid-vote](bugs/known-a20-upgrade-mid-vote.md) |
 | K27, K28, K29, K30, U12, U13, C12 | Not reached | Limits of privacy that Tor shares |
 | T6 | Not reached | Judged, and still looser: [loosened-tests](loosened-tests.md) |
 | U28, U39 | Not reached | They need dozens of machines |
 | C18 | Not reached | The promises that were narrowed after 0.3.0 stay so. Most are also a W |
-| K19 | Not reached | Weighed only on paper: [paused-peer-vanishes](bugs/paused-peer-vanishes.md) |
-| K14 | Not reached | One cure failed in an earlier release, and another is untried: [longer-line-taken-for-a-queue](bugs/longer-line-taken-for-a-queue.md) |
-| K9 | Not reached | |
 | U25 | Not seen again | A storm with CPUs to spare passed: [rig-runs-of-0.4.1](rig-runs-of-0.4.1.md) |

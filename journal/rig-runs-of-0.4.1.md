@@ -1,7 +1,7 @@
 # The rig's long runs for 0.4.1
 
 All had seed 1 and their limits unchanged, and were of 30b45787 unless a row says otherwise. Each had some CPUs of an AMD EPYC virtual machine with 32, whose load from other work had a median of 60 to 150.
-That was not room to spare for `promises` or the floods. The switch was 1 to 15 ms late in all but the run with no flood, so take no wait here for a measurement.
+That was not room to spare for the floods, or for the first two runs of `promises`. The switch was 1 to 15 ms late in all but the run with no flood, so take no wait here for a measurement.
 
 | Run | CPUs | The rig's longest lag | Result |
 |---|---|---|---|
@@ -9,6 +9,7 @@ That was not room to spare for `promises` or the floods. The switch was 1 to 15 
 | `churn` | 5 | 0.25 s | No rule broken, two goals missed |
 | `promises` | 4 | 3.2 s | Five rules broken |
 | `promises` | 7 | 1.1 s | One rule broken, once |
+| `promises`, at 18997bb3, with a median load of 6 | 20 | 0.69 s | [Another rule](bugs/frozen-host-resets-late.md) broken, once |
 | `flood`, with no case and so no flood | 4 | 0.003 s | Passed |
 | `soak` | 2 | | [The rig stopped](bugs/soak-guests-share-a-name.md) after 8 minutes |
 | `soak` | 2 | | We stopped it after 14, when it had shown [a leak](bugs/links-to-frozen-relays-never-close.md) |
@@ -18,7 +19,13 @@ That was not room to spare for `promises` or the floods. The switch was 1 to 15 
 
 It missed the goal for [`not_found`](bugs/churn-not-found-goal.md), as every run must. One slice stood out, [as before](bugs/known-d2.md): a relay froze at 567.4 s, and the slice from 570 s had a p99 of 2.8 s.
 
+The simulation misses both too, on each of seeds 1 to 6. `not_found` has a median of 0.252 s there, and the slice after such a freeze a p99 of 2.0 to 3.5 s, against 1.1 and 1.3 s in calm ones.
+Two tests in `test_past_capacity.py` show that, and are expected to fail. No cure was tried.
+
 ## `promises`
+
+On 20 CPUs the floods broke no rule: `answered_once` had 19,935 cases, `busy_not_silent` 6,720 and `honest_in_a_flood` 252. `fetchable` held in 30,631, and `whole_or_error` in 46,082.
+The run failed all the same, by [one late reset](bugs/frozen-host-resets-late.md) in the 48,471 cases of `always_told`. The rest of this section is of the two earlier runs.
 
 | Rule | Cases on seven CPUs | Broken on seven | On four |
 |---|---|---|---|

@@ -12,4 +12,4 @@ Packets are what [a large network](../../docs/scale.md#the-next-bottleneck) runs
 
 **Fix.** The docs give today's figures, and list the goal as missed. The goal is unchanged, so `scripts/rig run churn` exits with 1. Asking three at once again would add a ninth to every cold visit's cells, and was not tried again.
 
-**Test.** That goal. No promise rests on it.
+**Test.** That goal, and `test_past_capacity.py::test_not_found_takes_a_quarter_of_a_second`, which is expected to fail. No promise rests on it.

@@ -37,6 +37,16 @@ honest visitors, and did not lessen the silence. *Unheard* keeps its own count, 
 **Considered, and not done.** To pass refusals back from relay to relay, each slowing its busiest neighbour. A stranger with one relay could then slow any guard's
 link to any vanguard for a few cells, and watch a host for it.
 
+**Tried for 0.4.1.** A guard refused the forks of a link with 48 or more channels, while its link to the vanguard that they name was behind by more than a limit. These are sums over seeds 1 to 4 of the two tests below.
+
+| Limit | Honest visits served, of 468, from 8 clients | Silent introductions | From 100 clients | Silent |
+|---|---|---|---|---|
+| None | 464 | 1,354 | 427 | 3,080 |
+| 100 ms | 445 | 1,482 | 426 | 3,093 |
+| 500 ms | 445 | 1,373 | 430 | 3,039 |
+
+It served fewer and answered no more, and was not kept. We infer that it refuses the host's joins too, since a host's link is as busy as a flooder's.
+
 **Open: a flood over many links.** From 100 clients, through relays at 2 Mbit/s, 80 to 87% of honest visits were served on three seeds, and the rest were `busy` or `overloaded`.
 The window did not help there. A guard cannot tell such links from visitors, so only a price at the guard would.
 

@@ -18,6 +18,10 @@ We later [built it](longer-line-taken-for-a-queue.patch), with a window of 30 s.
 But it fails `Quickest.IsNotRaisedByAStandingQueue`, so a relay in a steady overload would stop seeing its queue. No rule on these samples alone can pass both tests for a good reason: they vary by 21% of the
 rise in one, and 22% in the other. A cure needs other evidence, such as the neighbour's word on its own queue.
 
+[A second patch](longer-line-idle-node.patch), to 29aef343, uses other evidence: a node that has sent under 16 kB/s for 30 s makes no queue, so it takes that time's least for distance, whatever the jitter.
+The samples of the expected failure then pass for an idle node, and a standing queue still raises nothing at a busy one. `collapse-small`, `surge-small` and `restart-small` served the same within one visit, on two seeds each.
+It was not kept. It leaves every busy relay and host as they are, and an idle client would forget a queue that others make. Those scenarios hardly try that, since five of the six pairs served exactly as many. It has not run on real processes.
+
 **Cost.** A queue of under 1 s that stays within a sixth of its length for 30 s is taken for distance, until it next drains.
 A longer line whose jitter is over a sixth of the rise still counts as a queue. A relay pings one link at a time, so the more links it has, the later it learns.
 

@@ -11,4 +11,15 @@
 | `TCP_USER_TIMEOUT` | It also cuts a reader that has only paused |
 | Write no more than the peer's window, so that keep-alives go on | No event says that a window has opened, so every such transfer would poll |
 
+**Tried.** Recent kernels bring a probe forward to the end of `TCP_USER_TIMEOUT`. So a process might keep that end 30 s ahead, and move it every 10 s.
+We tried it in a script, on Linux 7.3 without `TCP_RTO_MAX_MS`, with three connections to readers that had stopped.
+
+| Sender | Probes answered at, s |
+|---|---|
+| Sets nothing | … 26, 54, 109, 218 |
+| Moves the end | … 27, 50, 70, 91, 122, 150, and so on, at most 31 s apart for 330 s |
+| The same, but stops moving it at 200 s, as a paused process would | Its kernel ended the connection at 222 s, though the reader was alive |
+
+So it would keep the promise, but a pause of our own process for over 20 s would then reset live streams, which are owed 45 s. It also rests on behaviour that no manual page gives, and we ran no older kernel. It was not kept.
+
 **Test.** `test_distant_peers.py::test_an_older_kernel_notices_a_peer_that_pauses_and_vanishes`, expected to fail. It refuses the option to the host; no older kernel was run.
