@@ -63,7 +63,7 @@ We traced the visits that failed in `restart-packets`. Most of the late timeouts
 It was not kept. The check counts fewer, but in the large runs more visits time out, and no more are served. We infer that they only give up sooner, when the check still excuses it.
 
 `test_a_full_network_blames_no_host_or_directory` and `test_a_restart_of_every_node_fails_no_owed_fetch` are expected to fail.
-So is `test_silent_relays_fail_no_owed_fetch_in_a_full_network`: fresh seeds of `silent30-packets` each failed one to three owed fetches. Those were not traced, and no cure was tried.
+So is `test_silent_relays_fail_no_owed_fetch_in_a_full_network`: fresh seeds of `silent30-packets` each failed one to three owed fetches. Those were [traced later, and two cures tried](owed-fetches-in-a-full-network.md).
 
 ## Left
 

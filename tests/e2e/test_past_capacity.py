@@ -1,7 +1,6 @@
 """Hosts and networks that are offered more than their lines carry, in the seeded simulation."""
 
 import json
-import statistics
 import subprocess
 
 import pytest
@@ -293,7 +292,10 @@ def report_of_churn(tmp_path_factory):
           {{ name = "hosts", count = 20, hosts = 20, services = 200 }},
           {{ name = "clients", count = 18, clients = 1800, wrong_clocks = 0 }},
         ]
-        traffic = [{visits(50)}, {{ kind = "dead", rate = 2 }}]
+        traffic = [
+          {{ kind = "visits", rate = 50, sizes = [3000], weights = [1] }},
+          {{ kind = "dead", rate = 2 }},
+        ]
         faults = [{{ kind = "freeze", count = 1, at_s = 17.4 }}]
     """
     report = simulate(tmp_path_factory.mktemp("churn"), scenario)
@@ -313,4 +315,5 @@ def test_not_found_takes_a_quarter_of_a_second(report_of_churn):
 def test_a_frozen_relay_slows_no_visit_that_begins_over_two_seconds_later(report_of_churn):
     p99s = {each["at_s"]: each["groups"]["visits"]["p99_s"] for each in report_of_churn["slices"]}
     with promised():
-        assert p99s[20] <= 1.5 * statistics.median(p99s.values()), p99s
+        # The rig compares with its median slice, which is a calm one.
+        assert p99s[20] <= 1.5 * p99s[0], p99s
