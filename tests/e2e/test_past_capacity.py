@@ -282,21 +282,21 @@ def test_a_network_serves_its_capacity_in_a_surge_and_then_recovers(tmp_path):
 @pytest.fixture(scope="module")
 def report_of_churn(tmp_path_factory):
     """The relays and visits of the rig's `churn`, whose relay also freezes 2.6 s before a slice."""
-    scenario = f"""
+    scenario = """
         duration_s = 40
         warm_up_s = 60
         lead_in_s = 10
         machines = [
-          {{ name = "authority", authorities = 1 }},
-          {{ name = "relays", count = 60, relays = 60 }},
-          {{ name = "hosts", count = 20, hosts = 20, services = 200 }},
-          {{ name = "clients", count = 18, clients = 1800, wrong_clocks = 0 }},
+          { name = "authority", authorities = 1 },
+          { name = "relays", count = 60, relays = 60 },
+          { name = "hosts", count = 20, hosts = 20, services = 200 },
+          { name = "clients", count = 18, clients = 1800, wrong_clocks = 0 },
         ]
         traffic = [
-          {{ kind = "visits", rate = 50, sizes = [3000], weights = [1] }},
-          {{ kind = "dead", rate = 2 }},
+          { kind = "visits", rate = 50, sizes = [3000], weights = [1] },
+          { kind = "dead", rate = 2 },
         ]
-        faults = [{{ kind = "freeze", count = 1, at_s = 17.4 }}]
+        faults = [{ kind = "freeze", count = 1, at_s = 17.4 }]
     """
     report = simulate(tmp_path_factory.mktemp("churn"), scenario)
     assert report["groups"]["visits"]["success"] > 0.99, report["groups"]
