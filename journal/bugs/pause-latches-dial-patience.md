@@ -10,6 +10,8 @@ Each later dial that met a full backlog then waited for its repeat too, and rene
 **Fix.** A dial counts as taking at most 50 ms more than the round trip that the kernel measured, which leaves a repeat out.
 To ignore all dials of over 1 s would never learn a line that is that long. The tester's script now has a median under 0.01 s from 4 s after the pause, in four runs at 7 to 15 visits a second.
 
-**Cost.** One more question to the kernel for each connection to a distant backend. One that is over 1 s away and has no TCP timestamps gives no measure, and takes several tries for each.
+**Cost.** One more question to the kernel for each connection to a distant backend.
+
+**What that broke.** A backend that is over 1 s away and has no TCP timestamps gives no measure. A model tester got `busy` for 25 visits of 30 there. Now the time taken counts from the second unmeasured dial in a row: `DialPatience.LearnsALineThatIsTooLongForTheKernelToMeasure`.
 
 **Test.** `DialPatience.TakesNoRepeatedDialForALongLine`, which failed without the limit.

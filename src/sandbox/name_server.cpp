@@ -5,6 +5,8 @@
 #include <resolv.h>
 #include <sys/socket.h>
 
+#include <map>
+
 #include "base/error.h"
 #include "crypto/address.h"
 #include "names/name.h"
@@ -109,7 +111,7 @@ void NameServer::serve() {
               RemoteResolver::Answer()};
   const auto name = parse_name(host_in(asked.message));
   if (!name) return answer_or_wait(std::move(asked));
-  if (unresolved_.size() == kMostWaiting) return;
+  if (unresolved_.size() == kMostWaiting && !make_room()) return;
   asked.label = name->back();
   unresolved_.push_back(std::move(asked));
   look_up_next();
@@ -130,6 +132,22 @@ void NameServer::look_up_next() {
       look_up_next();
     });
   }
+}
+
+// The label with the most questions loses its newest. Its oldest may be with the client.
+bool NameServer::make_room() {
+  std::map<std::string_view, std::size_t> counts;
+  auto dropped = unresolved_.end();
+  std::size_t most = 2;
+  for (auto query = unresolved_.begin(); query != unresolved_.end(); ++query) {
+    const std::size_t count = ++counts[query->label];
+    if (count < most) continue;
+    most = count;
+    dropped = query;
+  }
+  if (dropped == unresolved_.end()) return false;
+  unresolved_.erase(dropped);
+  return true;
 }
 
 void NameServer::fail_all(const std::string& label) {

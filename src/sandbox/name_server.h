@@ -38,6 +38,7 @@ class NameServer {
 
   void serve();
   void look_up_next();
+  bool make_room();
   void fail_all(const std::string& label);
   void answer_or_wait(Query query);
   // False if it has to wait.

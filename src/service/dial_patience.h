@@ -17,7 +17,9 @@ class DialPatience {
   // `measured` is the kernel's round trip. A dial takes far longer than that if TCP had to repeat
   // it, after a second. To expect that of the next would wait for the repeat at every full backlog.
   void note(Duration taken, Duration measured, bool over_a_line) {
-    const Duration sample = std::min(taken, measured + kMostLag);
+    unmeasured_ = measured > Duration() ? 0 : std::min(unmeasured_ + 1, kEnoughUnmeasured);
+    const Duration sample =
+        unmeasured_ == kEnoughUnmeasured ? taken : std::min(taken, measured + kMostLag);
     round_trip_ = over_a_line ? std::max(sample, round_trip_ * 63 / 64) : taken;
   }
 
@@ -26,8 +28,11 @@ class DialPatience {
   static constexpr Duration kMost = 2s;
   // For a busy loop to notice the answer.
   static constexpr Duration kMostLag = 50ms;
+  // Without timestamps a repeated dial is not measured. If none is, the line is over a second long.
+  static constexpr int kEnoughUnmeasured = 2;
 
   Duration round_trip_ = 120ms;
+  int unmeasured_ = 0;
 };
 
 }  // namespace lh

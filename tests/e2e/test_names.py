@@ -258,6 +258,22 @@ def test_a_slow_list_holds_up_no_other_name_under_run(lab, network, sites):
         assert "was not updated" not in client.log.read_text()
 
 
+def test_nor_do_more_questions_for_that_list_than_run_keeps(lab, network, sites):
+    script = """
+import socket, time
+asker = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+question = b"\\4tips\\5paper\\7lantern\\0\\0\\1\\0\\1"
+for _ in range(1500):
+    asker.sendto(bytes([0, 1, 1, 0, 0, 1, *[0] * 6]) + question, ("127.0.0.1", 53))
+    time.sleep(0.0005)
+socket.gethostbyname("wiki.lantern")
+"""
+    with during_first_fetch(lab, network, sites) as client:
+        assert "error" not in name(client, "add", "wiki", sites.old)
+        run("run", "--state", client.state, "--", sys.executable, "-c", script)
+        assert "was not updated" not in client.log.read_text()
+
+
 @known_issue
 def test_a_client_that_cannot_fetch_a_list_does_not_go_to_a_withdrawn_address(lab, network, sites):
     client = lab.client(network)

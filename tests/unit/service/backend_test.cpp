@@ -185,6 +185,18 @@ TEST(DialPatience, OutlastsALinesJitterAndShrinksOnASteadyOne) {
   EXPECT_LT(patience.after(0), 15ms);
 }
 
+TEST(DialPatience, LearnsALineThatIsTooLongForTheKernelToMeasure) {
+  DialPatience distant;
+  DialPatience crowded;
+  for (int i = 0; i < 100; ++i) {
+    distant.note(1100ms, {}, true);
+    crowded.note(1ms, 1ms, true);
+    crowded.note(1s, {}, true);
+  }
+  EXPECT_GT(distant.after(0), 1100ms);
+  EXPECT_LT(crowded.after(0), 200ms);
+}
+
 TEST(DialPatience, TakesNoRepeatedDialForALongLine) {
   DialPatience patience;
   for (int dial = 0; dial < 100; ++dial) {
