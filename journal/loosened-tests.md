@@ -2,6 +2,15 @@
 
 These are the verdicts of a model checker who wrote none of them. They come from reading the changes, except where a run is named.
 
+## Changed for 0.4.1, after 1659f8fb
+
+| Test | Verdict |
+|---|---|
+| `test_every_node_is_upgraded_under_load…`, which now replaces its hosts | The old test was wrong: it [asked for more than is promised](bugs/upgrade-test-outlasts-the-wait-for-a-host.md). It still allows no failed visit, and now also demands that one release hands over to another. **Looser** in reach: no other test served a visit across a lone host's stop and start. `LoneHost.AVisitThatBeginsBetweenItsStopAndAPromptStartIsServed` now does, in the simulation, though within one release |
+| The harness [resumes only a daemon that it has paused](bugs/sigcont-hangs-the-leak-check.md) | As strict. No assertion changed, and every daemon that a test pauses is still resumed |
+| `test_a_crowd_does_not_overflow_a_published_server…`, an expected failure | The old test was wrong: its counter [could never be 0](bugs/publish-backlog-0-defer-slow.md). Today's counts only overflows, and allows none |
+| Two tests of `resolv.conf`; all others | As strict |
+
 ## Changed for 0.4.1, from 30b45787 to 1659f8fb
 
 None is looser.
