@@ -486,6 +486,7 @@ await_(lambda: len(connected()) > 6)
 print()
 await_(overflows)
 print(overflows())
+input()
 """
     place = ("127.0.0.1", lab.port())
     words = ["--publish", f"7=127.0.0.1:{place[1]}", "--", sys.executable, "-uc", server, 5]
@@ -496,9 +497,7 @@ print(overflows())
         eventually(lambda: visitor.connect_ex(place) == 0, "the published port")
     process.stdout.readline()
     for visitor in crowd:
-        # The server ends at the first overflow.
-        with suppress(ConnectionError):
-            visitor.sendall(b"?")
+        visitor.sendall(b"?")
     dropped = int(process.stdout.readline())
     with promised():
         assert dropped == 0
