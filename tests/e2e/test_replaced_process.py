@@ -69,12 +69,12 @@ def test_a_process_that_drains_keeps_its_streams_through_a_pause(lab, network, c
     club = Club(lab, network, client)
     club.replace()
     has_left(club.first)
-    club.first.signal(signal.SIGSTOP)
+    club.first.pause()
     try:
         # A session has 45 s to resume.
         was_reset = select.select([club.stream], [], [], 30)[0]
     finally:
-        club.first.signal(signal.SIGCONT)
+        club.first.resume()
     with promised():
         assert not was_reset
 
