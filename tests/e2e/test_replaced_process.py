@@ -16,7 +16,6 @@ from pathlib import Path
 import pytest
 from harness import BINARY, PATIENCE, echo, eventually, run
 from harness.clocks import wrong_by
-from harness.known import known_issue, promised
 from harness.replicas import Origin, Replicas, visit
 from harness.servers import running
 from harness.valves import Valve
@@ -64,19 +63,15 @@ def has_left(host):
     eventually(lambda: "has taken this host's place" in host.log.read_text())
 
 
-@known_issue
 def test_a_process_that_drains_keeps_its_streams_through_a_pause(lab, network, client):
     club = Club(lab, network, client)
     club.replace()
     has_left(club.first)
     club.first.pause()
-    try:
-        # A session has 45 s to resume.
-        was_reset = select.select([club.stream], [], [], 30)[0]
-    finally:
-        club.first.resume()
-    with promised():
-        assert not was_reset
+    # A session has 45 s to resume.
+    was_reset = select.select([club.stream], [], [], 30)[0]
+    club.first.resume()
+    assert not was_reset and club.is_served()
 
 
 @pytest.mark.parametrize("by", ["restart", "reload"])
