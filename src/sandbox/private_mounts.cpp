@@ -47,10 +47,11 @@ std::map<Path, std::string> substitutes() {
       {"/etc/hostname", fmt::format("{}\n", kHostName)},
       {"/etc/hosts", "127.0.0.1 localhost\n::1 localhost ip6-localhost ip6-loopback\n"},
       {"/etc/nsswitch.conf", name_sources()},
-      // A name can wait a minute for its list, and the C library gives three servers 70 s. A longer
+      // A name can wait 20 s for the client and 60 s for its list, and this makes 90 s. A longer
       // timeout would also hold up each question that was dropped in a burst.
       {"/etc/resolv.conf",
-       "nameserver 127.0.0.1\nnameserver 127.0.0.1\nnameserver 127.0.0.1\noptions attempts:5\n"}};
+       "nameserver 127.0.0.1\nnameserver 127.0.0.1\nnameserver 127.0.0.1\noptions timeout:6 "
+       "attempts:5\n"}};
   if (geteuid() == 0) return files;
   // For other users root's files seem to be nobody's inside, and ssh refuses to include such a one.
   for (const auto& [path, text] : included_ssh_settings()) {

@@ -109,7 +109,7 @@ def test_daemons_in_run_are_hidden_and_root_cannot_leave(lab, client):
     inside(client, "test", "-d", folder, "-a", "!", "-e", folder / "resolver")
     run("run", "--state", client.state, "--keep", folder, "--", "test", "-e", folder / "resolver")
     resolver = inside(client, "cat", "/etc/resolv.conf").stdout
-    assert resolver == "nameserver 127.0.0.1\n" * 3 + "options attempts:5\n"
+    assert resolver == "nameserver 127.0.0.1\n" * 3 + "options timeout:6 attempts:5\n"
     assert "hosts: files dns\n" in inside(client, "cat", "/etc/nsswitch.conf").stdout
     outside = f"--net=/proc/{os.getpid()}/ns/net"
     for words in (["nsenter", outside, "true"], ["umount", "-l", "/run"]):

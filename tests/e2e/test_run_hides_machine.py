@@ -66,7 +66,7 @@ def test_the_machines_name_stays_hidden_when_its_files_are_replaced(start):
     shell = start("--", *SHELL)
     names = "hostname -f; cat /etc/hostname /etc/resolv.conf; getent hosts tips1; echo $HOSTNAME"
     names += "; grep ^hosts /etc/nsswitch.conf"
-    hidden = "localhost localhost " + "nameserver 127.0.0.1 " * 3 + "options attempts:5"
+    hidden = "localhost localhost " + "nameserver 127.0.0.1 " * 3 + "options timeout:6 attempts:5"
     hidden += " hosts: files dns"
     assert shell.ask(names) == hidden
     start.machine.shell(
