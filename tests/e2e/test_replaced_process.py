@@ -16,7 +16,7 @@ from pathlib import Path
 import pytest
 from harness import BINARY, PATIENCE, echo, eventually, run
 from harness.clocks import wrong_by
-from harness.replicas import Origin, Replicas, visit
+from harness.replicas import Origin, Replicas, service_of, visit
 from harness.servers import running
 from harness.valves import Valve
 from test_guide_developer import Control
@@ -67,6 +67,14 @@ def test_a_process_that_drains_keeps_its_streams_through_a_pause(lab, network, c
     club = Club(lab, network, client)
     club.replace()
     has_left(club.first)
+
+    def visitor_knows_of_drain():
+        """Until then its new streams go by its session with the first process."""
+        with client.connect(club.address, 7) as stream:
+            assert echoes(stream)
+        return service_of(club.host)["joined"] > 0
+
+    eventually(visitor_knows_of_drain)
     club.first.pause()
     # A session has 45 s to resume.
     was_reset = select.select([club.stream], [], [], 30)[0]
