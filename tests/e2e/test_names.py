@@ -220,6 +220,21 @@ def test_a_first_fetch_that_a_sleep_interrupts_begins_again(lab, network, sites)
     assert client.get("tips.paper.lantern") == b"new"
 
 
+@known_issue
+def test_check_does_not_blame_the_daemon_for_a_list_that_hangs(lab, network, sites):
+    host = lab.host(network, {80: lab.site({})})
+    listed = SimpleNamespace(**vars(sites) | {"old": host.address})
+    with ThreadPoolExecutor(1) as pool, during_first_fetch(lab, network, listed) as client:
+        check = pool.submit(client.ask, "check", "tips.paper.lantern")
+        # A quick visit after the fetch's 60 s would race with the command's own 60 s.
+        wait([check], timeout=50)
+        host.pause()
+        answer = check.result()
+        host.resume()
+    with promised():
+        assert not answer.get("message", "").startswith("the daemon in")
+
+
 def test_a_lookup_under_run_waits_for_a_slow_list(lab, network, sites):
     with ThreadPoolExecutor(1) as pool, during_first_fetch(lab, network, sites) as client:
         words = ["run", "--state", client.state, "getent", "ahostsv4", "tips.paper.lantern"]

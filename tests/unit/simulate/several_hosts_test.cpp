@@ -1,6 +1,7 @@
 // Hosts with the same keys, under random faults. LH_SCHEDULES sets how many schedules run, and
 // LH_FIRST_SEED where they start.
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "client/client.h"
@@ -473,6 +474,58 @@ TEST(SeveralHosts, AStandbyKnocksNoMoreForManyServicesThanForFewAndTakesAllOver)
   EXPECT_LE(std::max(few_took, many_took), 30s);
   fmt::print("Knocks: {} and {}. Taking over: {} and {} s.\n", few_knocks, many_knocks,
              few_took / 1s, many_took / 1s);
+}
+
+constexpr std::string_view kShortPeriods = R"(
+duration_s = 900
+warm_up_s = 30
+lead_in_s = 0
+period_s = 60
+machines = [{name = "authority", authorities = 1}, {name = "relays", count = 16, relays = 16},
+            {name = "hosts", count = 2}]
+)";
+
+// Whether a private service's host serves again, if its standby dies while it is frozen.
+bool serves_after_waking_alone(bool loses_authority) {
+  Cast cast(Scenario::parse(kShortPeriods, "network"), setting("LH_FIRST_SEED", 1));
+  const Director director(cast, false);
+  const auto run_for = [&](Duration span) { cast.fabric.run_until(cast.fabric.now() + span); };
+  cast.fabric.run_until(cast.zero);
+  Member& first = cast.add(*cast.machines[2][0], 2, Role::kHost);
+  Member& standby = cast.add(*cast.machines[2][1], 2, Role::kHost);
+  Host::Options options{.network = cast.network, .state = kState};
+  {
+    const Acting acting(first.node);
+    ServiceConfig config{.name = "site", .key = Secret::generate()};
+    config.clients = {DhKey::generate().public_key()};
+    options.services = {config};
+  }
+  launch<Host>(first, options);
+  run_for(20s);
+  options.services.front().precedence = Precedence::kStandby;
+  launch<Host>(standby, options);
+  run_for(40s);
+  const Service& service = inside<Host>(first).require("site");
+  EXPECT_TRUE(service.serving());
+  EXPECT_EQ(service.membership().siblings().size(), 1U);
+
+  for (Member& member : cast.members) {
+    if (loses_authority && member.node.role == Role::kAuthority) kill(member);
+  }
+  first.process->freeze(true);
+  kill(standby);
+  // Until no ring is announced, and no descriptor is left.
+  run_for(4min);
+  first.process->freeze(false);
+  run_for(2min);
+  return service.serving();
+}
+
+// A known issue: the promise is expected to fail.
+TEST(WokenHost, WithoutAuthoritiesAPrivateOneCanWaitForItsDeadSibling) {
+  ASSERT_TRUE(serves_after_waking_alone(false));
+  const bool serves = serves_after_waking_alone(true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(serves), "serves");
 }
 
 }  // namespace
