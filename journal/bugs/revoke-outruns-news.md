@@ -11,6 +11,8 @@
 
 **Fix.** A host owes news from step 4 until each predecessor has answered, or has had all of it in its socket for as long as its gate stays open. Meanwhile it confirms no revocation, to its own command or to another host.
 
-**Cost.** Beside a frozen process `revoke` can take 2.5 s longer. It exits 1 while that process's socket is full.
+**Cost.** Beside a frozen process `revoke` can take 2.5 s longer. It exits 1 while that process's socket is full, as with 200 services, or if reloads follow each other within 2 s. A second host's message then does not name the cause.
+
+**A fourth way.** With about 800 requests and a paused successor, the old process's own answers filled the socket. It stopped reading, and passed for caught up. That socket is now read on while answers wait: `Control.OneThatHearsOutReadsOnWhileItsAnswersAreUnread`.
 
 **Tests.** `test_revoke_outwaits_a_short_pause_of_a_process_that_is_no_sibling`, `test_revoke_fails_while_news_does_not_fit_a_frozen_processs_socket`. Only the tester's script shows the first way.

@@ -101,7 +101,7 @@ class ControlConnection : public std::enable_shared_from_this<ControlConnection>
   void step() {
     stepped_ = ++server_.steps_;
     done_.clear();
-    if (!output_.empty()) return write();
+    if (!output_.empty() && !write()) return;
     const bool in_order = !waiting_.empty() && waiting_.rbegin()->second.id.is_null();
     if (in_order || waiting_.size() >= kMostWaiting) return;
     if (const std::size_t newline = input_.find('\n'); newline != std::string::npos) {
@@ -132,12 +132,20 @@ class ControlConnection : public std::enable_shared_from_this<ControlConnection>
     });
   }
 
-  void write() {
+  // Whether this step goes on to the input. If not, the connection may have been destroyed.
+  bool write() {
     const Transfer sent = socket_->write(bytes_of(output_));
-    if (sent.status == Transfer::kWouldBlock) return socket_->when_writable([this] { step(); });
-    if (sent.status != Transfer::kDone && !server_.hears_out_) return end();
+    if (sent.status == Transfer::kWouldBlock) {
+      socket_->when_writable([this] { step(); });
+      return server_.hears_out_;
+    }
+    if (sent.status != Transfer::kDone && !server_.hears_out_) {
+      end();
+      return false;
+    }
     output_.erase(0, sent.status == Transfer::kDone ? sent.size : output_.size());
     resume();
+    return false;
   }
 
   void read() {

@@ -54,7 +54,8 @@ class ControlServer {
   void listen(const Path& socket);
   // The same in place of a running daemon's socket, with no moment at which nobody listens.
   void take_over(const Path& socket);
-  // Requests are carried out even if their sender has gone. Handlers must then answer at once.
+  // Requests are carried out even if their sender has gone or reads no answer.
+  // Handlers must then answer at once.
   void hear_out() { hears_out_ = true; }
   // Until `allow_all`, any other command gets that answer.
   void allow_only(std::vector<std::string> commands, const Json& refusal);

@@ -56,6 +56,23 @@ TEST_F(Control, ALateAnswerArrivesWholeAndOnlyTheFirstCounts) {
   EXPECT_TRUE(ask_for("slow") == Json({{"text", large}}));
 }
 
+TEST_F(Control, OneThatHearsOutReadsOnWhileItsAnswersAreUnread) {
+  int heard = 0;
+  server.hear_out();
+  server.handle("news", {}, [&](const Json& /*request*/, const Reply& reply) {
+    ++heard;
+    reply.send({{"text", std::string(3'000'000, 'a')}});
+  });
+  const std::string line = json_line({{"command", "news"}}) + "\n";
+  std::unique_ptr<Socket> sender;
+  sender = Socket::connect(loop, control_socket(state.path()), [&](std::error_code error) {
+    ASSERT_FALSE(error);
+    EXPECT_EQ(sender->write(bytes_of(line + line + line)).size, 3 * line.size());
+  });
+  run_until([&] { return heard == 3; });
+  EXPECT_EQ(heard, 3);
+}
+
 TEST_F(Control, HangingUpCancelsTheWork) {
   std::weak_ptr<void> watched;
   bool hung_up = false;
