@@ -9,5 +9,7 @@
 **Fix.** A session that has been sent Drain draws no such conclusion. A tester's script then lost none of 4 streams, against all 4 before. It waits for `fixes1`, since a point could see the longer wait.
 
 **Cost.** If a draining process is killed, its visitors are reset only after their 45 s.
+A model tester found the same with no fault, in 7 streams of 8, where a download at full speed outlasts `--drain`. That took 10 s before. By reading, the close waits behind the data, and the process exits first.
+The fix stays, since that is within the promised minute and the lost streams were not. No cure for the lost close was tried.
 
 **Tests.** `test_a_process_that_drains_keeps_its_streams_through_a_pause`, `Instances.ALaterRunEndsNoResumeWithOneThatDrains`.

@@ -1,4 +1,4 @@
-# `run --publish` listened for a moment before its program did
+# `run --publish` listens for a moment before its program does (open)
 
 **Found by** a model's review of a test that failed once in 21 runs. 0.4.0 has it too.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `run` took the port by listening, and only then saw that its program did not.
 
-**Fix.** It takes the port by binding alone.
+**What failed.** Taking the port by binding alone. A model tester found that a second `run` was then not refused that port, and that neither could listen. That was worse, and was undone.
 
-**Test.** `test_published_ports.py::test_a_published_port_never_listens_if_its_program_does_not`. It failed in 20 runs of 20 without the fix.
+**Tests.** Expected to fail: `test_a_published_port_never_listens_if_its_program_does_not`. `test_a_second_run_is_refused_a_port_before_the_first_ones_program_listens` fails with that cure.

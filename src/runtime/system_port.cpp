@@ -31,7 +31,7 @@ ino_t inode_at(const Path& path) {
   return !path.empty() && lstat(path.c_str(), &facts) == 0 ? facts.st_ino : 0;
 }
 
-bool bind_to(int opened, const SocketAddress& address) {
+bool bind_and_listen(int opened, const SocketAddress& address) {
   if (opened < 0) return false;
   const RawAddress raw(address);
   if (raw.family() == AF_UNIX) {
@@ -41,11 +41,7 @@ bool bind_to(int opened, const SocketAddress& address) {
     set_stream_options(opened);  // Accepted sockets inherit them.
     if (raw.family() == AF_INET6) set_option(opened, IPPROTO_IPV6, IPV6_V6ONLY, 1);
   }
-  return raw.apply(bind, opened);
-}
-
-bool bind_and_listen(int opened, const SocketAddress& address) {
-  return bind_to(opened, address) && ::listen(opened, SOMAXCONN) == 0;
+  return raw.apply(bind, opened) && ::listen(opened, SOMAXCONN) == 0;
 }
 
 [[noreturn]] void fail_to_listen(const SocketAddress& address, std::error_code cause) {
@@ -70,15 +66,6 @@ class SystemPort final : public HeldPort {
       fail_to_listen(address, last_error());
     inode_ = inode_at(path_);
     wait();
-  }
-  // It starts as after `stop_listening`.
-  SystemPort(SystemLoop& loop, const SocketAddress& reserved, Listener::Accepted accepted)
-      : loop_(loop), watch_(std::in_place, loop, open_for(reserved)), listening_(false) {
-    if (const Path* path = std::get_if<Path>(&reserved)) path_ = *path;
-    accepted_ = std::move(accepted);
-    if (!remove_dead_socket() || !bind_to(watch_->descriptor(), reserved))
-      fail_to_listen(reserved, last_error());
-    path_.empty() ? set_option(watch_->descriptor(), SOL_SOCKET, SO_REUSEADDR, 0) : watch_.reset();
   }
   SystemPort(SystemLoop& loop, int listening, Listener::Accepted accepted)
       : loop_(loop), watch_(std::in_place, loop, listening) {
@@ -194,11 +181,6 @@ std::unique_ptr<Listener::Port> SystemLoop::listen(const SocketAddress& address,
 std::unique_ptr<HeldPort> hold_port(SystemLoop& loop, const SocketAddress& address,
                                     Listener::Accepted accepted) {
   return listen_on(loop, open_for(address), address, std::move(accepted));
-}
-
-std::unique_ptr<HeldPort> reserve_port(SystemLoop& loop, const SocketAddress& address,
-                                       Listener::Accepted accepted) {
-  return std::make_unique<SystemPort>(loop, address, std::move(accepted));
 }
 
 std::unique_ptr<HeldPort> take_over_path(SystemLoop& loop, const Path& path,

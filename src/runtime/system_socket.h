@@ -24,9 +24,6 @@ std::unique_ptr<HeldPort> hold_port(SystemLoop& loop, const SocketAddress& addre
                                     Listener::Accepted accepted);
 std::unique_ptr<HeldPort> listen_on(SystemLoop& loop, int opened, const SocketAddress& address,
                                     Listener::Accepted accepted);
-// As `hold_port`, but it refuses callers until `listen_again`.
-std::unique_ptr<HeldPort> reserve_port(SystemLoop& loop, const SocketAddress& address,
-                                       Listener::Accepted accepted);
 // In place of a Unix socket that may be live. Each caller reaches the one or the other.
 std::unique_ptr<HeldPort> take_over_path(SystemLoop& loop, const Path& path,
                                          Listener::Accepted accepted);

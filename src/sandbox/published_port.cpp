@@ -51,7 +51,7 @@ PublishedPort::PublishedPort(SystemLoop& loop, const Enclosure& enclosure, std::
       inside_{any_loopback_port().ip, port},
       diagnostics_(enclosure.open_diagnostics()),
       readers_(loop, [&enclosure] { return enclosure.open_diagnostics(); }),
-      listener_(reserve_port(loop, outside, [this](auto socket) { admit(std::move(socket)); })) {
+      listener_(hold_port(loop, outside, [this](auto socket) { admit(std::move(socket)); })) {
   follow();
 }
 
