@@ -199,7 +199,15 @@ It found [early data that fails at a hand-over](bugs/early-visit-fails-in-restar
 It allowed a dead host's error 15 s. After false alarms the tester narrowed three rules: unnamed seats may be out, a host that has lost three guards may draw another, and an early request may fail within 10 s of `network changed`.
 It had no liars, full disks, thin lines or overload.
 
+## A fourth checker
+
+A further model tester ran the third one's load five times at 88b7f035 with the fix e0d88453, with about 36,000 visits, and added full disks, a split and nodes of 0.4.0. One of those runs was starved.
+A checker of its own judged about 30,000 fetches and 6,400 visits in four more runs, on 27 to 99 relays. Each of its 16 rules caught a planted violation.
+It found [a private service that stalls without authorities](bugs/private-stalls-without-authorities.md), [streams that are reset after a rollover](bugs/rollover-resets-healthy-streams.md), [a paused drain that loses its streams](bugs/paused-drain-loses-streams.md), [a false `not_found` in a split](bugs/split-add-not-found.md) and [a replacement that fails without authorities](bugs/replace-fails-without-authorities.md).
+It set aside thirteen fetches that ran about half a second over their 25 s, as its harness's lag.
+
 ## An upgrade under load
 
 A third model tester upgraded 0.4.0 to 30b45787 one node at a time: 4 authorities, 24 relays, 3 hosts and 4 clients, with private services, a revocation, the start of `fixes1` and superseded keys.
-In four runs, across 14 rollovers, none of 36,883 visits, 1,333 streams or 2,007 fetches failed. The 48 tests of 0.4.0's guides passed, once one expected the new `NAME.hosts`.
+One later run, to b0e69c44, failed none of 10,070 visits.
+In four runs to 30b45787, across 14 rollovers, none of 36,883 visits, 1,333 streams or 2,007 fetches failed. The 48 tests of 0.4.0's guides passed, once one expected the new `NAME.hosts`.
