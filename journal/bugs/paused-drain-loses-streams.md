@@ -1,4 +1,4 @@
-# A replaced process that was silent for some seconds lost its streams
+# Open: a replaced process that is silent for some seconds loses its streams
 
 **Found by** two model testers. 0.4.0 has it too.
 
@@ -6,10 +6,11 @@
 
 **Cause.** The successor drops a leaving run from the descriptor at its first silent check. A visitor who seeks to resume then sees only a later run of that host, takes that for a crash, and gives up.
 
-**Fix.** A session that has been sent Drain draws no such conclusion. A tester's script then lost none of 4 streams, against all 4 before. It waits for `fixes1`, since a point could see the longer wait.
+**Tried.** With [a patch](paused-drain-loses-streams.patch) to 29aef343, a session that has been sent Drain draws no such conclusion. A tester's script then lost none of 4 streams, against all 4 without it, and the test below passes.
+A model tester found that streams then outlasted pauses of 22 to 38 s. It was undone, since it broke two things:
+- Where a download at full speed outlasted `--drain`, with no fault, 7 streams of 8 were reset after 45 s, and not 10. By reading, the close waits behind the data, and the process exits first.
+- A host that was once frozen has sent Drain too, so [an earlier bug](dismissed-stream-hangs-after-restart.md) came back, and its test failed.
 
-**Cost.** If a draining process is killed, its visitors are reset only after their 45 s.
-A model tester found the same with no fault, in 7 streams of 8, where a download at full speed outlasts `--drain`. That took 10 s before. By reading, the close waits behind the data, and the process exits first.
-The fix stays, since that is within the promised minute and the lost streams were not. No cure for the lost close was tried.
+**Not tried.** Asking also for a WayBack that is not empty, which should mend the second.
 
-**Tests.** `test_a_process_that_drains_keeps_its_streams_through_a_pause`, `Instances.ALaterRunEndsNoResumeWithOneThatDrains`.
+**Test.** `test_replaced_process.py::test_a_process_that_drains_keeps_its_streams_through_a_pause`, expected to fail.

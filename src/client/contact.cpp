@@ -194,9 +194,8 @@ Fetched Contact::way_back() const {
 }
 
 std::unique_ptr<Visit> Contact::revisit() {
-  const bool drains = tunnel_->dismissed() && visits_.origin().roster().has_fixes();
-  return visits_.start({visitor_}, tunnel_->ticket(), nullptr, way_back(),
-                       {.only = instance_, .drains = drains}, client_key_);
+  return visits_.start({visitor_}, tunnel_->ticket(), nullptr, way_back(), {.only = instance_},
+                       client_key_);
 }
 
 void Contact::resume() {

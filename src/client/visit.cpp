@@ -189,10 +189,8 @@ void Visit::take_hint(const Fetched& hint) {
   }
   // An instance that is no longer listed may still be at its old points.
   if (aim_.only && instances_in(hint).empty()) {
-    if (newer && !aim_.drains && hint.contents() != nullptr &&
-        has_restarted(*hint.contents(), *aim_.only)) {
+    if (newer && hint.contents() != nullptr && has_restarted(*hint.contents(), *aim_.only))
       evidence_.refusal = Fault::kRefused;
-    }
     return;
   }
   if (newer) return adopt(hint);

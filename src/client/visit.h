@@ -77,8 +77,6 @@ class Visit {
     std::optional<InstanceId> only;
     // One that a call has just left.
     std::optional<InstanceId> last;
-    // `only` has said that it drains, so it may live on beside a later run of its host.
-    bool drains = false;
   };
 
   Visit(Scheduler& scheduler, Random& random, std::unique_ptr<VisitPort> port, Aim aim);

@@ -52,8 +52,6 @@ class Session final : private Line::Owner, private Stream::Owner {
   }
   void count_as_moved() { line_.count_as_moved(); }
   bool accepts_streams() const;
-  // The host has sent Drain.
-  bool dismissed() const { return dismissed_; }
   bool answers_late(Duration within) const {
     return line_.connected() && watchdog_.answers_late(scheduler_.now() - within);
   }

@@ -85,8 +85,6 @@ void ClientTunnel::add_circuit(std::unique_ptr<Circuit> circuit, Established est
 
 bool ClientTunnel::accepts_streams() const { return session_->accepts_streams(); }
 
-bool ClientTunnel::dismissed() const { return session_->dismissed(); }
-
 bool ClientTunnel::answers_late(Duration within) const { return session_->answers_late(within); }
 
 const wire::frame::WayBack& ClientTunnel::way_back() const { return session_->way_back(); }

@@ -87,8 +87,6 @@ class ClientTunnel final : public Tunnel {
   // False once it is draining, over or full, or has been a second without a circuit: start another
   // session. A stream that is opened within that second leaves when a circuit comes.
   bool accepts_streams() const;
-  // The host has sent Drain.
-  bool dismissed() const;
   // Its circuit stands and has lately stalled and gone on, as behind a transfer on a thin line.
   // The host was last heard `within` that time.
   bool answers_late(Duration within) const;

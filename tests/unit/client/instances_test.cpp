@@ -219,15 +219,5 @@ TEST(Instances, ARestartEndsAResumeOnlyByANewerDescriptorAndThePointsWord) {
   }
 }
 
-TEST(Instances, ALaterRunEndsNoResumeWithOneThatDrains) {
-  Hosts hosts({kPrimary}, {Fate::kAway});
-  hosts.aim = {.only = id_of(1), .drains = true};
-  hosts.cached = listing({kPrimary}, 5);
-  hosts.published->revision = 6;
-  std::get<DescriptorContents>(hosts.published->reading).instances[0].id.start = 7;
-  hosts.run();
-  EXPECT_EQ(hosts.fault(), Fault::kTimeout);
-}
-
 }  // namespace
 }  // namespace lh
