@@ -3,7 +3,7 @@
 Each file is one design decision or one check: the problem, the options, their numbers at the time,
 and what went wrong. Today's figures are under `docs/`.
 
-[bugs/](bugs/) has a file for each bug: who found it, its cause, the fix, what that costs, and its test.
+[bugs/](bugs/) has a folder for each [layer](../docs/architecture.md#layers), and in it a file for each bug: who found it, its cause, the fix, what that costs, and its test.
 
 ## Cryptography
 
@@ -134,6 +134,7 @@ and what went wrong. Today's figures are under `docs/`.
 | [loosened-tests](loosened-tests.md) | Tests, checkers and promises that were changed, and whether each is as strict |
 | [planted-faults](planted-faults.md) | Forty slips chosen without reading the tests, and the eleven that survived |
 | [outside-check](outside-check.md) | Every promise, judged from a record of real daemons under faults |
+| [rig-runs-of-0.4.1](rig-runs-of-0.4.1.md) | The rig's scenarios on that release, and what each showed |
 | [soak](soak.md) | An hour of churn, and what kept growing |
 | [rig](rig.md) | One harness for real processes in place of seven, and shaped packets |
 | [ci-time](ci-time.md) | Where CI spent its time |

@@ -31,7 +31,7 @@ dialled after the join; it has its own test (connections left pending), and answ
 
 ## What went wrong on the way
 
-Figures are from `tests/unit/service/admission_test.cpp`: real points, desks and admission, a
+Figures are from `tests/unit/intro/admission_test.cpp`: real points, desks and admission, a
 simulated machine, 50 ms links, two seeds. "Queue" is the delay at the machine, which open streams
 would feel, in seconds 10 to 20 of a flood of five times capacity. "p95" is from an honest client's
 first try to hearing accepted, which is 0.4 s when calm. Solving time is not simulated.

@@ -35,7 +35,7 @@ Then we tried to move it by load. Each row adds to the one above.
 
 The first cell is an old fault: with a queue of 2 s, TCP stalls for longer than the wait for a pong. With the last rule, 36 of 36 runs behind a guard of 20 kB/s served every visit, with queues of 0.2, 1 and 5 s and seeds 11 to 22.
 
-**Left open then,** and [mended since](bugs/downloads-move-guard.md). With downloads on a host's line of 0.5 Mbit/s and a queue of 2 s, a guard was still left for silence in 2 runs of 6, and at 2 Mbit/s and 3 s in 1 of 5. That is the old rule for silence: without the new rules it happens in 6 of those 11, and with them in 3. But such a move now lasts for the hold-down, where it ended at the next pong. And a guard that freezes while it is loaded is now left only once its count has fallen under the floor, or its link ends.
+**Left open then,** and [mended since](bugs/guard/downloads-move-guard.md). With downloads on a host's line of 0.5 Mbit/s and a queue of 2 s, a guard was still left for silence in 2 runs of 6, and at 2 Mbit/s and 3 s in 1 of 5. That is the old rule for silence: without the new rules it happens in 6 of those 11, and with them in 3. But such a move now lasts for the hold-down, where it ended at the next pong. And a guard that freezes while it is loaded is now left only once its count has fallen under the floor, or its link ends.
 
 ## Slow points
 

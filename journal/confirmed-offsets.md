@@ -39,7 +39,7 @@ Those that were turned down were reasoned about, and not built.
 | What a host confirms | All that it wrote, whenever the backend's socket is empty | What it wrote less what is unread. A published port keeps just one byte back, so that would confirm bytes which its program never read |
 | What a client confirms | Only the end, and always as unseen | The truth. A service could then tell a visitor whose browser is on another machine, and watch each read |
 | A backend that cannot be seen, and answers | Doubt | Success. A greeting that crosses an upload looks like an answer |
-| An unread TLS 1.3 alert | Doubt | The old rules of timing, which were [wrong](bugs/two-byte-record-lost.md) in [both](bugs/run-fails-after-unanswered-alert.md) directions |
+| An unread TLS 1.3 alert | Doubt | The old rules of timing, which were [wrong](bugs/sandbox/two-byte-record-lost.md) in [both](bugs/sandbox/run-fails-after-unanswered-alert.md) directions |
 | A break with bytes unconfirmed | Loss, as before | Doubt. It is one, strictly, but "in doubt" is of more use if it means that the bytes reached the backend's machine |
 
 The fifth and sixth are dear. `run -- curl` to a service whose backend is in a container exits 121 every time, and so does `run -- psql` over TLS 1.3.
@@ -88,4 +88,4 @@ for the end from 16.039 to 16.055. That is the Receipt's 14 bytes, which spill i
 
 ## What it does not cure
 
-[A slow reader behind an ended server](bugs/publish-cuts-steady-reader.md), and [a forward's closed caller](bugs/forward-drops-owner-unless-root.md).
+[A slow reader behind an ended server](bugs/sandbox/publish-cuts-steady-reader.md), and [a forward's closed caller](bugs/door/forward-drops-owner-unless-root.md).

@@ -56,7 +56,7 @@ A visit fetches one byte. A stream's rate includes the time to open it on a sess
 
 These are medians of the three runs. No fix was timed by itself, so the runs show no cause.
 
-- **A later connection through SOCKS takes 0.72 s, where it took 0.37,** and 4.4 ms for 3.3 with no delay. That fits its new [wait for the host's word](bugs/confirmed-to-dead-backend.md), which is seven round trips of a link.
+- **A later connection through SOCKS takes 0.72 s, where it took 0.37,** and 4.4 ms for 3.3 with no delay. That fits its new [wait for the host's word](bugs/client/confirmed-to-dead-backend.md), which is seven round trips of a link.
   The other three ways send their request with the dial. A program that first waits for the stream, as Python's `dial` does by default, should pay the same. That was not timed.
 - **8 MiB through SOCKS at 50 ms comes at 4.29 MiB/s, where it came at 5.36.** That is 1.86 s for 1.49. The slower connection would account for 0.36 s of the difference.
 - In each run's first turn at 50 ms, a first visit through Python took 1.01 s, where 0.4.0's took 0.97 to 0.98. The tables' medians hide this. Such a first turn also came through C once with the fixes, and through SOCKS three times with them and twice with 0.4.0.

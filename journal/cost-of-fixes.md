@@ -25,7 +25,7 @@ and in speed without delay. It also waited longest for its virtual CPUs, which m
 ## With the separate hello and the first cure for the collapse (ad5b0b6)
 
 [Performance](earlier-figures.md#release-030) has the runs, which were of the whole of `cold`, with `freeze` beside it. A first visit takes 0.94 s, where it took 0.73,
-and about a sixth more CPU. The four round trips are the price of [a29](bugs/known-a29-seat-reads-hello.md), and so by its earlier measurement is most of the CPU.
+and about a sixth more CPU. The four round trips are the price of [a29](bugs/client/known-a29-seat-reads-hello.md), and so by its earlier measurement is most of the CPU.
 The ranges for streams and for `freeze` overlap, though the worst run of each is the fixes'.
 
 ## With receipts and the later cures for the collapse (7b526ab)

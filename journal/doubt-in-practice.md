@@ -23,9 +23,9 @@ Ten of the local doubts are curl over TLS 1.3 to a server that closes after its 
 | The status was 3, and scripts were told to accept it | `run` passes its program's status on. 3 is a bad URL to curl, a failed write to wget, a failed script to psql and a missing folder to rclone | 121. curl's go past 100, the 60s and 70s belong to `sysexits.h`, 120 to Python, and 123 to 127 to `xargs`, `timeout`, `env` and shells |
 | One vague line for five kinds of doubt | The verdict was a number | Each has its sentence, and `run` says that the program succeeded |
 | An upload that `receive` refused and dropped was a doubt, and in 0.3.0 a success | A loss resets the stream, which would cut the refusal | It is a loss once the refusal has gone out. Stray bytes after a request for a file stay a doubt, so that the download is not cut |
-| [Retries](bugs/run-fails-after-retry.md) were misjudged both ways | Only first writes were compared | Whole requests are |
+| [Retries](bugs/sandbox/run-fails-after-retry.md) were misjudged both ways | Only first writes were compared | Whole requests are |
 
-A refused upload that fits `receive`'s first read still exited 0, [until 0.4.1](bugs/refused-upload-exits-0.md).
+A refused upload that fits `receive`'s first read still exited 0, [until 0.4.1](bugs/session/refused-upload-exits-0.md).
 
 ## Evidence that would remove a doubt
 

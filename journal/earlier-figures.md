@@ -277,7 +277,7 @@ network of its own: 40 relays and 50 ms links. These figures are for release 0.1
 | `again` | A return by the same identity, with its descriptor cached and no session (384) | 0.75 s | p99 0.76 s |
 | | The same with [early data](../docs/protocol/early-data.md) | 0.60 s | p99 0.62 s |
 
-Since 0.2.0, `not_found` takes [one round trip more](bugs/churn-not-found-goal.md), or about 0.26 s.
+Since 0.2.0, `not_found` takes [one round trip more](bugs/network/churn-not-found-goal.md), or about 0.26 s.
 A host that has just stopped is `offline` after 9 s, in case another replaces it. One that was killed is so once its [leases](../docs/protocol/introduction.md#leases) end.
 
 In `mixed` the links are uneven, and four relays have 12.5 MB/s while the rest have 0.6 MB/s. Every 5 s,

@@ -62,7 +62,7 @@ application that writes before the reply has accepted that doubt itself, as it d
 or hold them for up to 200 s, with host restarts and a full table. In 40,000 seeds no request arrived
 twice; in 2,553 of them the backend had it before a hedge won the race. Two planted bugs, hedges without the
 claim and a host that takes any stamp, each make the checker report two backend connections.
-`tests/e2e/test_early_data.py` drops the greeting, or the reply to the join, on real processes.
+`tests/e2e/session/test_early_data.py` drops the greeting, or the reply to the join, on real processes.
 One optimistic run each of `crash` and `freeze` had no failure.
 
 ## What limits the optimistic line

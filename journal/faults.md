@@ -553,7 +553,7 @@ In 50 s of congestion there, in which 71% of visits were turned away and publish
 | Services visited within 30 s of the wide loss | 99.9% | All 1,000, at the first try, by 16 s | The same, by 17 s |
 
 These runs are of 0.1.0. Since 0.2.0, `not_found` takes 5 round trips, and 10 in a period's first quarter. At 216a2dd its median was 0.30 s, which
-misses the goal of 0.25 s. [That run](bugs/known-d2.md) missed two other goals too.
+misses the goal of 0.25 s. [That run](bugs/network/known-d2.md) missed two other goals too.
 
 `churn` fails if any slice's p99 is over 1.5 times the median slice's, unless a relay died then. Such slices are left out
 of the rollover's figures. The one of 2.26 s was a period's first: that death [slowed nearly every visit](faults.md#slower-visits-at-d383c3b)

@@ -12,7 +12,7 @@ All figures are simulated, on top of bec1e378, and are seed 1 alone unless said.
 
 ## A host's start
 
-The second publication and the point's wait have [since been mended](bugs/slow-start-false-errors.md), and so has [the lookup](bugs/host-lookup-shows-arc.md).
+The second publication and the point's wait have [since been mended](bugs/directory/slow-start-false-errors.md), and so has [the lookup](bugs/directory/host-lookup-shows-arc.md).
 
 **A restarted service publishes twice.** Its lookup finds the last revision, but only the membership is told. So the publisher sends count 1 to nine seats on nine stems, is shown
 the old descriptor, and does it all again. The first patch tells the publisher. We found this by reading, and did not measure it apart from the one stem.

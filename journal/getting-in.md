@@ -3,7 +3,7 @@
 A client on a network that allowed only port 443 timed out for 15 minutes, though four relays listened there. A first
 start asked only the authorities, and guards were drawn with no regard to their ports. Blocking four addresses
 stopped every new user. The options below were reasoned about and only the chosen ones were built; the evidence is
-`tests/e2e/test_guide_blocked.py`, whose router records every address that a machine dials.
+`tests/e2e/guides/test_guide_blocked.py`, whose router records every address that a machine dials.
 
 ## One place decides what is dialled
 

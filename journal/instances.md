@@ -76,7 +76,7 @@ At first it stayed small and carried the newest. But a host whose standby is sto
 A random id in the state folder, hashed with the service's key, gives four bytes of each instance's id. A run that finds its own folder's last run silent drops it, and a client then knows that its sessions are lost. `--replace` uses the same bytes to find whose place to take.
 
 A copy of the folder had the same bytes at first. A model tester stalled the original for 4 s: the copy dropped it as its own last run, never knocked again, and both served. The id now takes in the file's inode, and an instance that has been heard beside
-another run of its host is never dropped at once. What is left is a clone of a whole disk that starts while the original is cut off. The original's streams are then reset, and [the clone must look for it](bugs/clone-passes-for-restart.md).
+another run of its host is never dropped at once. What is left is a clone of a whole disk that starts while the original is cut off. The original's streams are then reset, and [the clone must look for it](bugs/replica/clone-passes-for-restart.md).
 
 ## What the random schedules found
 
@@ -124,7 +124,7 @@ Eight overloaded hosts that shared sent 46 knocks a second between them in the s
 
 `Succession`, `Contest`, `OriginRivals`, the 64-bit rank and its bands, the audits after a contest, after quiet and after a short absence, the publisher's step back after giving way, and the client's guess from a rank.
 
-Two later changes have their own entries: [a lease on the list of clients](revocation-leases.md), and [publishing for a host that cannot](bugs/standby-idle-beside-unpublished-host.md).
+Two later changes have their own entries: [a lease on the list of clients](revocation-leases.md), and [publishing for a host that cannot](bugs/replica/standby-idle-beside-unpublished-host.md).
 
 ## Not done
 

@@ -63,7 +63,7 @@ The command holds that first address, not the client, so a restart of the client
 ## `run`
 
 Giving every well-formed name a made-up IP address, and resolving at the connect, needs no question to the client. But an unknown name would then resolve, and one IP address could come to lead to
-another service, which [was a bug once](bugs/resolve-wrong-service.md). So the name server asks the client, and answers with the service's own number and no time to live.
+another service, which [was a bug once](bugs/client/resolve-wrong-service.md). So the name server asks the client, and answers with the service's own number and no time to live.
 While no client runs it does not answer, since a mail server bounces a message on "no such name".
 
 ## The disk

@@ -18,7 +18,7 @@ Taking the time from a guard was rejected. It is not signed, so a guard could se
 period and have a directory watch for it.
 
 A node whose clock *changed* for the worse while the authorities are down has no guess that is right. A client then
-[takes the word of k directories](bugs/known-a35-wrong-period.md), for one lookup.
+[takes the word of k directories](bugs/authority/known-a35-wrong-period.md), for one lookup.
 
 One run on real processes, with 20 s periods and all four authorities killed for 55 s: 103 of 103 visits
 worked on derived rings, and 28 of 28 in the 15 s after the authorities came back.

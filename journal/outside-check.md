@@ -134,7 +134,7 @@ This is the detail behind [promises.md](../docs/promises.md), as it stood shortl
 **Two runs broke none of the five main promises, and put every rule to the test. The second broke `recovers`:** the flooded host's `status`
 said that it was overloaded for 65 s after a flood had ended. That is mended. Both runs are of builds before 0.3.0.
 
-**On five starved cores it failed,** at 216a2dd. [That run](bugs/known-d2.md) broke no rule on fetches, streams or logs, but during its floods it broke
+**On five starved cores it failed,** at 216a2dd. [That run](bugs/network/known-d2.md) broke no rule on fetches, streams or logs, but during its floods it broke
 `busy_not_silent`, `reachable` and `recovers`, and a frozen host reset three streams late. `promises:short` broke `busy_not_silent` and `recovers` there too. Other tests have [known failures](../docs/faults.md#known-failures).
 
 Each run took 14 minutes on 24 virtual machines with two AMD EPYC cores each: 4 authorities, 48 relays, 9 lasting hosts and 4 lasting
@@ -185,7 +185,7 @@ The record shows that the host's other service was served throughout, and that t
 The record has no paths, so that they all crossed that relay is inferred.
 
 A link's keep-alive should have told it within 25 s. But the tester faked the power loss by killing the relay and dropping its FINs, and the kernel's orphaned sockets went on answering keep-alives.
-With plain sockets, that rule and a keep-alive every 2 s, the reset came after 107 s. To an idle link such a relay is a frozen one, and the episode fits [that known issue](bugs/frozen-third-hops.md).
+With plain sockets, that rule and a keep-alive every 2 s, the reset came after 107 s. To an idle link such a relay is a frozen one, and the episode fits [that known issue](bugs/intro/frozen-third-hops.md).
 
 It is a weak test of errors. No visit was `overloaded`, and four rules had under ten cases. After seeing hits, the tester also excused 2 `GET`s that were told `busy` but arrived, 9 streams that were slow or whose progress
 was not recorded, 4 streams of a frozen host, 3 fetches with over two seats out, a starting standby's publish, and the visits of a node that was emptied while the authorities were dead.
@@ -194,7 +194,7 @@ It did not judge publishes during faults, of which 63 of 903 failed or took over
 ## A third checker
 
 Another model tester recorded twelve runs of 30b45787 on three cores, through ten ways in, with over 600 revocations. Four early runs had errors in the harness, and some were starved. In the last two, each of its 68 rules caught a planted violation.
-It found [early data that fails at a hand-over](bugs/early-visit-fails-in-restart.md), [an old answer to `publish`](bugs/publish-at-rollover-gives-old-revision.md), [a shared host's false trouble](bugs/shared-host-unhealthy-after-audit.md) and [a false `unconfirmed`](bugs/revoke-waits-for-replaced-standby.md).
+It found [early data that fails at a hand-over](bugs/replica/early-visit-fails-in-restart.md), [an old answer to `publish`](bugs/directory/publish-at-rollover-gives-old-revision.md), [a shared host's false trouble](bugs/directory/shared-host-unhealthy-after-audit.md) and [a false `unconfirmed`](bugs/acl/revoke-waits-for-replaced-standby.md).
 
 It allowed a dead host's error 15 s. After false alarms the tester narrowed three rules: unnamed seats may be out, a host that has lost three guards may draw another, and an early request may fail within 10 s of `network changed`.
 It had no liars, full disks, thin lines or overload.
@@ -203,7 +203,7 @@ It had no liars, full disks, thin lines or overload.
 
 A further model tester ran the third one's load five times at 88b7f035 with the fix e0d88453, with about 36,000 visits, and added full disks, a split and nodes of 0.4.0. One of those runs was starved.
 A checker of its own judged about 30,000 fetches and 6,400 visits in four more runs, on 27 to 99 relays. Each of its 16 rules caught a planted violation.
-It found [a private service that stalls without authorities](bugs/private-stalls-without-authorities.md), [streams that are reset after a rollover](bugs/rollover-resets-healthy-streams.md), [a paused drain that loses its streams](bugs/paused-drain-loses-streams.md), [a false `not_found` in a split](bugs/split-add-not-found.md) and [a replacement that fails without authorities](bugs/replace-fails-without-authorities.md).
+It found [a private service that stalls without authorities](bugs/directory/private-stalls-without-authorities.md), [streams that are reset after a rollover](bugs/client/rollover-resets-healthy-streams.md), [a paused drain that loses its streams](bugs/daemon/paused-drain-loses-streams.md), [a false `not_found` in a split](bugs/directory/split-add-not-found.md) and [a replacement that fails without authorities](bugs/daemon/replace-fails-without-authorities.md).
 It set aside thirteen fetches that ran about half a second over their 25 s, as its harness's lag.
 
 ## An upgrade under load

@@ -10,7 +10,7 @@ and then failed the next, in tests that had never failed for us. Ten tests that 
 | The sanitized suite again, on eight cores | 15 minutes | Nothing |
 | The ordinary suite, with three commands in ten started up to 0.8 s late | 7 to 9 minutes, three times | A vote cast after the quorum, at the first try. CI had shown it once |
 | The same with 2 s, and 44 workers on eight cores | 10 minutes | That vote again. Two tests that expected one of eight tries to win a race. Four other failures, below |
-| One suspect, 100 to 300 times, 30 at once | 3 to 7 minutes | A [fault of the product](bugs/transfer-blocks-its-session.md), 3 times in 218 |
+| One suspect, 100 to 300 times, 30 at once | 3 to 7 minutes | A [fault of the product](bugs/session/transfer-blocks-its-session.md), 3 times in 218 |
 | Logging each wait that used over a third of its limit | Nothing | A test that read all of `/proc/net/tcp`, which is slow and skips rows while sockets come and go |
 | Pausing a unit test's process for 0.1 to 0.4 s | Seconds | Three tests that went by the real clock. Unpaused, the two that were repeated passed 435 runs |
 
@@ -36,4 +36,4 @@ nodes each have a session, while all the tests' hosts, clients and backends shar
 ## What is left
 
 The thin line's test still failed once in 288 runs, with `timeout` at 29 s where it wants an answer or `busy`.
-With 20 runs at once on six busy cores it failed once in 80. The cause was [the host's own test of its standby](bugs/host-floods-its-thin-line.md).
+With 20 runs at once on six busy cores it failed once in 80. The cause was [the host's own test of its standby](bugs/backend/host-floods-its-thin-line.md).

@@ -71,7 +71,7 @@ A repair was built, worked on real processes, and was taken out again. If all n 
 needs k disks that failed to store it and restarted, and called those lost data. A review showed the plain case: five full disks, three replaced, a new revision, and the five restart cut off
 with a client. That fetch is old, though no byte was ever lost. Demanding that four store it narrows this to three full disks and two old ones, which is still inside the bound of k−1.
 A disk that cannot change looks after a restart like one that was never told, so only a witness could help, and the authorities may be down. An error is better than an old revision.
-[The patch](reading-seats-unwritable.patch) has that repair. Full disks were [mended later](bugs/known-a14.md#three-seats-that-cannot-write-in-041), and read-only ones still stall.
+[The patch](reading-seats-unwritable.patch) has that repair. Full disks were [mended later](bugs/authority/known-a14.md#three-seats-that-cannot-write-in-041), and read-only ones still stall.
 
 ## Nine seats
 
@@ -101,7 +101,7 @@ were to small networks, which keep seven, and to a k that is part of the network
 - **Two seats behind at an upgrade, and a third late.** The two that are left have both restarted, and look like two old disks beside two that missed the revision. Counting the seats that were
   behind would give an old fetch there. Release 0.3.0 told them apart by farewells. Reading those once more would take its record format, the incarnation listed at the upgrade, and a
   rule used for six hours in a network's life. Not built. The earlier test stood in for this with two replacements, which the new rule cures, so it now migrates a ring.
-- A client kept giving a revision that was never acknowledged. [That is mended](bugs/known-a34.md#fetches).
+- A client kept giving a revision that was never acknowledged. [That is mended](bugs/directory/known-a34.md#fetches).
 
 A derived ring now has the top-ups as spare holders, so services are found though every founder has left. Its seats are still the founders', so that nodes at different heights agree on them.
 

@@ -27,7 +27,7 @@ Its cost is that the old process cannot store a `revoke` for a second or two. It
 successor had been replaced in turn, see the connection closed, and take the folder back beside a live writer. The new one now waits for the answer.
 
 **Built and removed.** Each draining process first opened a socket under `leaving/`, so that a later `revoke` could end its streams. Revocations travel between
-instances anyway, and a draining process is one. The test of it passed with the mechanism gone. [Such sockets came back](bugs/second-restart-fails-health.md) for news that does not travel so.
+instances anyway, and a draining process is one. The test of it passed with the mechanism gone. [Such sockets came back](bugs/daemon/second-restart-fails-health.md) for news that does not travel so.
 
 ## systemd
 

@@ -125,5 +125,5 @@ So early marks make this collapse come sooner, but do not cause it. They cost ov
 ## Left as they were
 
 - A running client whose guards all drop packets notices one colour in seconds, when a visit waits, and the other only when its feed is overdue. To ping the other colour sooner would show that guard when the first fails, and that a visit is waiting.
-- A [longer route](bugs/longer-line-taken-for-a-queue.md) still passes for a queue. We weighed taking a delay for distance while the node sends less than it once did with none. But a relay sends less in a collapse too, and one bulk transfer
+- A [longer route](bugs/link/longer-line-taken-for-a-queue.md) still passes for a queue. We weighed taking a delay for distance while the node sends less than it once did with none. But a relay sends less in a collapse too, and one bulk transfer
   would set the bar too high for good. At an origin, the guard's word and a drained socket might do.

@@ -25,7 +25,7 @@ All but the last were weighed on paper.
 | **Doubling gaps for each relay that is likely to be alive** | Chosen |
 
 The roster's age says how many of its relays make one that is alive: e^(age / 20 hours), up to 16. So whatever the absence, live outsiders are dialled at the same rate: the first at once, and the next
-after 2, 4 and 8 s. [Earlier](bugs/away-three-days-no-way-in.md) the age was ruled out, since a wrong clock would cancel the wait. Here it changes only how soon the same relays are asked.
+after 2, 4 and 8 s. [Earlier](bugs/guard/away-three-days-no-way-in.md) the age was ruled out, since a wrong clock would cancel the wait. Here it changes only how soon the same relays are asked.
 
 The order is a draw by weight with a fixed secret, so splitting a relay into many gains nothing, and a relay that leaves moves no other. It ends at 32. After that, 6% of two-day absences and
 45% of three-day ones have found nobody, and ask an authority, as a first start may.

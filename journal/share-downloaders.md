@@ -6,7 +6,7 @@
 
 - rclone and lftp saved a folder's page as a file, and exited 0. Links to folders had no last slash.
 - Only `bytes=N-` was read, and any other range got the whole file. `curl -r` of 100 bytes gave 315 MB, and rclone failed on any file that it splits.
-- A resume with no validator was judged by the session's history, which [both mixed files and refused true resumes](bugs/resume-joins-old-copy.md).
+- A resume with no validator was judged by the session's history, which [both mixed files and refused true resumes](bugs/drop/resume-joins-old-copy.md).
 
 ## What they send
 
@@ -63,7 +63,7 @@ request with the same history.
 
 ## A second mirror
 
-rclone and lftp go by dates, and so are given [made-up ones](bugs/second-mirror-keeps-old-file.md).
+rclone and lftp go by dates, and so are given [made-up ones](bugs/drop/second-mirror-keeps-old-file.md).
 
 Two oddities of names are left to the programs. lftp's `mirror` passes over one that begins with `~`, also from Python's server and however the link is written. `wget -r` saves `a%20b` as `a b`.
 

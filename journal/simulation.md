@@ -153,7 +153,7 @@ It is harsher than they were. Seed 2 at 1,600 began to fail before its cut, as o
 
 Each check is shown to fail by a fault that it is not told of. Two first tries did not fail.
 
-- Stores that said they had written and had not gave no old revision, since a seat [reads a write back](bugs/known-d14.md) before it acknowledges. Turning the stores back after the
+- Stores that said they had written and had not gave no old revision, since a seat [reads a write back](bugs/replica/known-d14.md) before it acknowledges. Turning the stores back after the
   acknowledgement does.
 - With every store emptied, 614 fetches of 614 succeeded. There were eight clients, and each kept the last descriptor that it had fetched as a floor.
   The test now has 200.
@@ -195,7 +195,7 @@ It reproduces [the collapse](../docs/scale.md#the-next-bottleneck), whose real f
 
 Today `collapse` serves all but one of 38,444 visits on those seeds, and no owed fetch fails. Seed 1 misses the goal for p99 in one slice, with 2.3 s.
 On release 0.3.0, from 45 s after the return, `collapse-small` serves every visit on fifteen of seeds 61 to 76, and 98.8% on seed 73. Three real runs served every one.
-During the cut it serves about 60%. [The journal](bugs/collapse-small.md) has both.
+During the cut it serves about 60%. [The journal](bugs/directory/collapse-small.md) has both.
 
 `large` is 3,000 relays, 150,000 clients, 40,000 services and five minutes of 1,000 visits a second. Its goal is 20 minutes and 32 GiB.
 Each is one run, on 32 AMD EPYC cores with 125 GiB.

@@ -7,7 +7,7 @@ A visit's error was decided in five functions (`review`, `hopeless`, `may_be_off
 - A live service was `offline` after a cut: 3 visits on real machines, and 237 in a simulation of 3,000 relays. A point said "gone" the moment that a circuit broke, and a
   point that could not be reached counted as one that had no host.
 - A draining host was `timeout` after 48 attempts, with advice to check the connection. Its "gone" was the same message as a broken circuit's, so each one put the verdict off.
-- A visit to a dead host polled three points and a quorum every 2 s, and cost [14 to 16 good ones](bugs/dead-host-cost.md) in bytes.
+- A visit to a dead host polled three points and a quorum every 2 s, and cost [14 to 16 good ones](bugs/client/dead-host-cost.md) in bytes.
 
 The client was guessing at what only the point knows: how long the host has been away, and how it left.
 
@@ -138,5 +138,5 @@ On a small network a lease ends at 10 s, and `timeout` at 8 s would have taken t
 - In a network of 80 relays or more, a killed host is `timeout` for 2 minutes, where it was `offline` after 10 s. One that loses its power is so for 3 minutes more.
 - A host that takes the place of a frozen one, and was not listed before, is found up to 6 s late.
 - A host that is away from all its points for 8 to 20 s now fails visits that it served late.
-- [Probes](bugs/frozen-third-hops.md) add about 1% to the target's packets, by our estimate.
+- [Probes](bugs/intro/frozen-third-hops.md) add about 1% to the target's packets, by our estimate.
 - A visitor is told when a host returns, and can infer when its circuit broke. Polling showed both before. A long lease shows that the host had been late, as `crowded` does.

@@ -71,7 +71,7 @@ that crashed before it heard of its ring from one that was emptied, which nothin
 
 [A later change](reading-seats.md) cured the second and fourth, took nine seats for large rings, and explains the seed below.
 
-- An arc with three seats that cannot write is [no longer repaired](bugs/known-a14.md).
+- An arc with three seats that cannot write is [no longer repaired](bugs/authority/known-a14.md).
 - On a ring of five or six, restarts beside dead seats can stop an arc until one returns. They look just like old disks, which only marks could tell apart, and an error is better than an old revision.
 - In an upgrade, an arc with two seats behind needs all three others.
 - If a third seat fails just as two are replaced, the return of those two does not help. The likely cure, not built, is to let a newcomer copy a quorum of the membership before.

@@ -5,7 +5,7 @@ set(made ${CMAKE_CURRENT_BINARY_DIR})
 install(TARGETS lanternhouse)
 add_subdirectory(library)
 # Laid out as in the source, so that their links work.
-install(DIRECTORY ../docs ../examples ../journal TYPE DOC USE_SOURCE_PERMISSIONS)
+install(DIRECTORY ../docs ../examples TYPE DOC USE_SOURCE_PERMISSIONS)
 install(FILES ../README.md ../CHANGELOG.md TYPE DOC)
 install(DIRECTORY examples/ DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples)
 install(DIRECTORY monitoring DESTINATION ${CMAKE_INSTALL_DATADIR}/lanternhouse)

@@ -9,13 +9,12 @@ endif()
 precompile(test_headers <gtest/gtest.h>)
 target_link_libraries(test_headers PRIVATE GTest::gtest)
 
-# One program for each folder of tests/unit, named after the layer that it tests.
-file(GLOB folders CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/unit unit/*)
-foreach(name ${folders})
-  file(GLOB sources CONFIGURE_DEPENDS unit/${name}/*.cpp)
+# Makes build/tests/<name>_test, which tests the library of that name.
+function(test_program name folder)
+  file(GLOB sources CONFIGURE_DEPENDS ${folder}/*.cpp)
   add_executable(${name}_test ${sources})
   target_include_directories(${name}_test PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
-  target_link_libraries(${name}_test PRIVATE ${name} GTest::gmock_main ${RAPIDCHECK_ARCHIVE})
+  target_link_libraries(${name}_test PRIVATE ${name} linux GTest::gmock_main ${RAPIDCHECK_ARCHIVE})
   target_precompile_headers(${name}_test REUSE_FROM test_headers)
   # As many shards as it has files, so that no program keeps one core busy long after the rest.
   list(LENGTH sources shards)
@@ -26,18 +25,24 @@ foreach(name ${folders})
     set_tests_properties(${name}.${shard} PROPERTIES
         ENVIRONMENT "GTEST_TOTAL_SHARDS=${shards};GTEST_SHARD_INDEX=${shard}")
   endforeach()
+endfunction()
+
+file(GLOB layers CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/unit unit/*)
+foreach(name ${layers})
+  test_program(${name} unit/${name})
 endforeach()
+test_program(simulate simulation)
 
 # Lets a test watch every courier that Origin::courier makes.
 set(courier
   _ZN2lh6Origin7courierENS_6ColourESt8functionIFSt10unique_ptrINS_7CircuitESt14default_deleteIS4_EERKNS_6TaggedINS_8NodeRoleELm32EEEEE)
-set_source_files_properties(unit/simulate/host_couriers_test.cpp PROPERTIES
+set_source_files_properties(simulation/host_couriers_test.cpp PROPERTIES
   COMPILE_DEFINITIONS LH_COURIER="${courier}" SKIP_PRECOMPILE_HEADERS ON)
 target_link_options(simulate_test PRIVATE -Wl,--wrap=${courier})
 # And found a network as release 0.4.0 did.
 set(motion
   _ZN2lh14default_motionERKNS_11RosterStateENSt6chrono10time_pointINS3_3_V212system_clockENS3_8durationIlSt5ratioILl1ELl1000EEEEEE)
-set_source_files_properties(unit/simulate/voted_start_test.cpp PROPERTIES
+set_source_files_properties(simulation/voted_start_test.cpp PROPERTIES
   COMPILE_DEFINITIONS LH_DEFAULT_MOTION="${motion}" SKIP_PRECOMPILE_HEADERS ON)
 target_link_options(simulate_test PRIVATE -Wl,--wrap=${motion})
 
@@ -52,12 +57,15 @@ add_test(NAME crypto_fallback COMMAND crypto_fallback_test
 target_compile_definitions(crypto_test PRIVATE LH_VECTORS="${PROJECT_SOURCE_DIR}/../shared/vectors")
 target_compile_definitions(wire_test PRIVATE LH_GOLDEN="${CMAKE_CURRENT_SOURCE_DIR}/unit/wire/golden.txt")
 # Seats are marked by the real rules.
-target_link_libraries(directory_test PRIVATE authority)
+target_link_libraries(directory_test PRIVATE authority dirstore)
 target_link_options(directory_test PRIVATE -Wl,--wrap=crypto_sign_verify_detached
                     -Wl,--wrap=crypto_sign_detached -Wl,--wrap=crypto_sign_seed_keypair
                     -Wl,--wrap=crypto_scalarmult_ed25519_noclamp)
 # Admission is tested against the real introduction point.
+target_link_libraries(intro_test PRIVATE relay)
 target_link_libraries(service_test PRIVATE relay)
+# Replicas are tested with the numbers that a host gives its loops.
+target_link_libraries(replica_test PRIVATE service)
 # And an introduction through real relays.
 target_link_libraries(relay_test PRIVATE client)
 
@@ -90,12 +98,12 @@ target_link_libraries(fuzz_sources PRIVATE cli)
 set(include_from_session ${CMAKE_CXX_COMPILER} -std=c++20 -xc++ -E /dev/null -o /dev/null
     "-I$<JOIN:$<TARGET_PROPERTY:session,INCLUDE_DIRECTORIES>,$<SEMICOLON>-I>" -include)
 add_test(NAME layer_below COMMAND ${include_from_session} runtime/loop.h COMMAND_EXPAND_LISTS)
-add_test(NAME layer_beside COMMAND ${include_from_session} directory/shelf.h COMMAND_EXPAND_LISTS)
+add_test(NAME layer_beside COMMAND ${include_from_session} directory/lookup.h COMMAND_EXPAND_LISTS)
 set_tests_properties(layer_beside PROPERTIES WILL_FAIL ON)
 
 # No stand-in of the simulation can be linked into the product, even with all that it needs.
 add_test(NAME stand_ins_stay_out COMMAND ${CMAKE_CXX_COMPILER} -o /dev/null
     $<TARGET_OBJECTS:lanternhouse> "$<FILTER:$<TARGET_OBJECTS:simulate>,INCLUDE,curves|/node>"
-    $<TARGET_FILE:cli> $<TARGET_FILE:runtime> COMMAND_EXPAND_LISTS)
+    $<TARGET_FILE:cli> $<TARGET_FILE:linux> COMMAND_EXPAND_LISTS)
 set_tests_properties(stand_ins_stay_out PROPERTIES
     PASS_REGULAR_EXPRESSION "multiple definition of .lanternhouse_is_real_or_simulated")

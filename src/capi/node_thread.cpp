@@ -5,7 +5,7 @@
 #include <csignal>
 
 #include "base/log.h"
-#include "runtime/state_folder.h"
+#include "linux/state_folder.h"
 
 namespace lh::capi {
 namespace {

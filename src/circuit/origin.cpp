@@ -4,10 +4,10 @@
 
 #include "base/error.h"
 #include "base/log.h"
-#include "circuit/path.h"
-#include "circuit/pins_file.h"
 #include "circuit/stem_courier.h"
 #include "crypto/address.h"
+#include "guard/path.h"
+#include "guard/pins_file.h"
 #include "roster/classes.h"
 #include "wire/codec.h"
 #include "wire/stored.h"

@@ -5,11 +5,11 @@
 #include "base/disk.h"
 #include "base/json.h"
 #include "circuit/courier.h"
-#include "circuit/guard_feeds.h"
 #include "circuit/slow_guard_watch.h"
 #include "circuit/stem_pool.h"
-#include "circuit/unfit_record.h"
 #include "circuit/vanguard_watch.h"
+#include "guard/guard_feeds.h"
+#include "guard/unfit_record.h"
 #include "roster/settled_roster.h"
 
 namespace lh {

@@ -1,9 +1,9 @@
 // How an Origin keeps its pins and circuits in step with the roster.
 
 #include "circuit/origin.h"
-#include "circuit/path.h"
-#include "circuit/pins_file.h"
-#include "circuit/reach.h"
+#include "guard/path.h"
+#include "guard/pins_file.h"
+#include "guard/reach.h"
 #include "roster/classes.h"
 #include "roster/format1.h"
 #include "roster/rulings.h"

@@ -8,10 +8,6 @@
 
 namespace lh {
 
-// With this spread, clients are so many that replacing their stock after a loss of relays would
-// take more packets than all visits do in a minute.
-constexpr Duration kCrowdedSpread = 15s;
-
 // What this node has measured as normal. Its own link is kept apart from the others, since a slow
 // phone makes one round trip of a step long and not all of them.
 class Pace {

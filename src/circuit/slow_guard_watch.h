@@ -1,7 +1,7 @@
 #pragma once
 
 #include "circuit/circuit.h"
-#include "circuit/guard_watch.h"
+#include "guard/guard_watch.h"
 
 namespace lh {
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/backoff.h"
+#include "feed/follower.h"
 
 namespace lh {
 namespace {

@@ -1,7 +1,7 @@
 #include "circuit/vanguard_watch.h"
 
-#include "circuit/path.h"
 #include "feed/follower.h"
+#include "guard/path.h"
 #include "wire/codec.h"
 
 namespace lh {

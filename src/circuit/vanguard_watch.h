@@ -1,7 +1,7 @@
 #pragma once
 
-#include "circuit/guard_watch.h"
 #include "circuit/trunk.h"
+#include "guard/guard_watch.h"
 
 namespace lh {
 

@@ -13,7 +13,7 @@
 #include "crypto/text.h"
 #include "daemon/visiting.h"
 #include "door/door.h"
-#include "runtime/system_loop.h"
+#include "linux/system_loop.h"
 #include "sandbox/browser.h"
 #include "sandbox/enclosure.h"
 

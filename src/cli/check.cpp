@@ -7,7 +7,7 @@
 #include "control/ask.h"
 #include "crypto/address.h"
 #include "door/addresses.h"
-#include "service/signing_keys.h"
+#include "keys/signing_keys.h"
 
 namespace lh {
 namespace {

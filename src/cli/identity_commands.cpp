@@ -12,10 +12,10 @@
 #include "cli/request_command.h"
 #include "crypto/address.h"
 #include "daemon/serve_config.h"
+#include "keys/identity.h"
+#include "keys/key_ledger.h"
+#include "linux/folder_owner.h"
 #include "roster/network_file.h"
-#include "runtime/folder_owner.h"
-#include "service/identity.h"
-#include "service/key_ledger.h"
 #include "wire/stored.h"
 
 namespace lh {

@@ -9,8 +9,8 @@
 #include "crypto/key_file.h"
 #include "daemon/serve_config.h"
 #include "door/addresses.h"
+#include "keys/identity.h"
 #include "names/list_signing.h"
-#include "service/identity.h"
 
 namespace lh {
 namespace {

@@ -10,9 +10,9 @@
 #include "cli/request_command.h"
 #include "control/ask.h"
 #include "daemon/serve_config.h"
-#include "runtime/system_loop.h"
-#include "service/identity.h"
-#include "service/key_ledger.h"
+#include "keys/identity.h"
+#include "keys/key_ledger.h"
+#include "linux/system_loop.h"
 
 namespace lh {
 namespace {

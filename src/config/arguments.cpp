@@ -6,7 +6,7 @@
 #include <cstdlib>
 
 #include "base/error.h"
-#include "runtime/system_loop.h"
+#include "linux/system_loop.h"
 
 namespace lh {
 namespace {

@@ -9,9 +9,9 @@
 #include "base/error.h"
 #include "base/output.h"
 #include "control/answer.h"
-#include "runtime/descriptor_passing.h"
-#include "runtime/state_folder.h"
-#include "runtime/system_socket.h"
+#include "linux/descriptor_passing.h"
+#include "linux/state_folder.h"
+#include "linux/system_socket.h"
 
 namespace lh {
 namespace {

@@ -6,8 +6,8 @@
 
 #include "base/error.h"
 #include "control/answer.h"
-#include "runtime/descriptor_passing.h"
-#include "runtime/system_socket.h"
+#include "linux/descriptor_passing.h"
+#include "linux/system_socket.h"
 
 namespace lh {
 namespace {

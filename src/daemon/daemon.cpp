@@ -11,8 +11,8 @@
 
 #include "base/error.h"
 #include "base/log.h"
-#include "runtime/process.h"
-#include "runtime/system_loop.h"
+#include "linux/process.h"
+#include "linux/system_loop.h"
 
 namespace lh {
 

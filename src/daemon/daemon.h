@@ -9,8 +9,8 @@
 #include "daemon/disk_probe.h"
 #include "daemon/line_writer.h"
 #include "daemon/service_manager.h"
-#include "runtime/state_folder.h"
-#include "runtime/system_loop.h"
+#include "linux/state_folder.h"
+#include "linux/system_loop.h"
 
 namespace lh {
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "daemon/daemon.h"
-#include "runtime/own_program.h"
+#include "linux/own_program.h"
 #include "service/host.h"
 
 // The running host's side of `serve --replace`. See docs/protocol/replace.md.

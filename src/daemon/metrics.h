@@ -4,7 +4,7 @@
 #include "base/json.h"
 #include "base/owned.h"
 #include "config/arguments.h"
-#include "runtime/system_socket.h"
+#include "linux/system_socket.h"
 
 namespace lh {
 

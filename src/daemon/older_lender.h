@@ -3,7 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/json.h"
-#include "runtime/process.h"
+#include "linux/process.h"
 
 namespace lh {
 

@@ -4,9 +4,9 @@
 
 #include "daemon/lender_link.h"
 #include "daemon/older_lender.h"
-#include "runtime/state_folder.h"
-#include "runtime/system_loop.h"
-#include "runtime/watchdog.h"
+#include "linux/state_folder.h"
+#include "linux/system_loop.h"
+#include "linux/watchdog.h"
 #include "service/host.h"
 
 // The new process's side of `serve --replace`. See docs/protocol/replace.md.

@@ -4,12 +4,12 @@
 
 #include <set>
 
+#include "backend/alias.h"
 #include "base/error.h"
 #include "crypto/address.h"
 #include "crypto/client_key_text.h"
 #include "crypto/key_file.h"
 #include "directory/any_key.h"
-#include "service/alias.h"
 
 namespace lh {
 namespace {

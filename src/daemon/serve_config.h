@@ -2,7 +2,7 @@
 
 #include "config/arguments.h"
 #include "config/setting.h"
-#include "service/config.h"
+#include "keys/config.h"
 
 namespace lh {
 

@@ -5,7 +5,6 @@
 #include <nlohmann/json.hpp>
 #include <utility>
 
-#include "circuit/pace.h"
 #include "directory/backoff.h"
 #include "feed/follower.h"
 #include "roster/settled_roster.h"

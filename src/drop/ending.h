@@ -4,7 +4,7 @@
 #include <functional>
 
 #include "http/http_message.h"
-#include "runtime/system_loop.h"
+#include "linux/system_loop.h"
 #include "session/pipe.h"
 
 namespace lh::drop {

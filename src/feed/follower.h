@@ -24,6 +24,9 @@ Duration retry_delay(unsigned failures, Random& random, Duration longest = kLong
 // Over how long idle clients spread what they would all do at one moment, such as dialling after an
 // outage. It grows with the network, which has hundreds of them for each relay.
 Duration idle_spread(const Roster& roster);
+// With this spread, clients are so many that replacing their stock after a loss of relays would
+// take more packets than all visits do in a minute.
+constexpr Duration kCrowdedSpread = 15s;
 // Between a client's tries of guards that have failed. It grows more slowly than the spread.
 Duration longest_pause(const Roster& roster);
 // Even the first pause after a failure is this part of it, or the doubling would take minutes.

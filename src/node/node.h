@@ -2,8 +2,8 @@
 
 #include "access/access.h"
 #include "client/client.h"
+#include "linux/system_loop.h"
 #include "node/switched_route.h"
-#include "runtime/system_loop.h"
 #include "service/host.h"
 
 namespace lh::node {

@@ -2,7 +2,7 @@
 
 #include <sys/socket.h>
 
-#include "runtime/system_socket.h"
+#include "linux/system_socket.h"
 
 namespace lh {
 

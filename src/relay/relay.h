@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "directory/server.h"
+#include "dirstore/server.h"
 #include "feed/check_in.h"
 #include "feed/leap_check.h"
 #include "feed/server.h"

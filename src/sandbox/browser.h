@@ -1,7 +1,7 @@
 #pragma once
 
 #include "config/setting.h"
-#include "runtime/state_folder.h"
+#include "linux/state_folder.h"
 #include "sandbox/child.h"
 #include "sandbox/enclosure.h"
 

@@ -20,8 +20,8 @@
 
 #include "base/error.h"
 #include "door/addresses.h"
-#include "runtime/descriptor_passing.h"
-#include "runtime/system_socket.h"
+#include "linux/descriptor_passing.h"
+#include "linux/system_socket.h"
 #include "sandbox/child.h"
 #include "sandbox/socket_families.h"
 

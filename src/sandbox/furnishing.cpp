@@ -10,8 +10,8 @@
 #include <unistd.h>
 
 #include "door/addresses.h"
+#include "linux/system_socket.h"
 #include "proxy/address_book.h"
-#include "runtime/system_socket.h"
 #include "sandbox/child.h"
 
 // All that is not public here runs in a child with one thread, which ends at its first failure.

@@ -5,8 +5,8 @@
 #include <sys/socket.h>
 
 #include "base/backoff.h"
-#include "runtime/local_readers.h"
-#include "runtime/system_socket.h"
+#include "linux/local_readers.h"
+#include "linux/system_socket.h"
 #include "session/stream_states.h"
 
 namespace lh {

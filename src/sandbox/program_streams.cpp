@@ -4,7 +4,7 @@
 #include <sys/socket.h>
 
 #include "base/error.h"
-#include "runtime/system_socket.h"
+#include "linux/system_socket.h"
 #include "sandbox/furnishing.h"
 #include "sandbox/redirection.h"
 #include "session/fate.h"

@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "runtime/close_notices.h"
+#include "linux/close_notices.h"
 #include "sandbox/enclosure.h"
 #include "session/pipe.h"
 

@@ -6,8 +6,8 @@
 #include "base/error.h"
 #include "base/log.h"
 #include "door/addresses.h"
-#include "runtime/raw_address.h"
-#include "runtime/system_socket.h"
+#include "linux/raw_address.h"
+#include "linux/system_socket.h"
 #include "sandbox/furnishing.h"
 #include "sandbox/host_pipe.h"
 

@@ -5,8 +5,8 @@
 #include "base/random.h"
 #include "door/answer_finisher.h"
 #include "door/pump.h"
-#include "runtime/local_readers.h"
-#include "runtime/system_socket.h"
+#include "linux/local_readers.h"
+#include "linux/system_socket.h"
 #include "sandbox/enclosure.h"
 #include "session/fate.h"
 

@@ -9,7 +9,7 @@
 #include <bit>
 #include <cstring>
 
-#include "runtime/system_socket.h"
+#include "linux/system_socket.h"
 
 namespace lh {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "runtime/system_loop.h"
+#include "linux/system_loop.h"
 
 namespace lh {
 

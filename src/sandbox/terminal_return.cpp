@@ -7,7 +7,7 @@
 #include <termios.h>
 
 #include "base/error.h"
-#include "runtime/descriptor_passing.h"
+#include "linux/descriptor_passing.h"
 #include "sandbox/call_filter.h"
 #include "sandbox/child.h"
 

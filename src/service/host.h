@@ -2,9 +2,9 @@
 
 #include <set>
 
-#include "service/client_keeper.h"
+#include "acl/client_keeper.h"
+#include "acl/stored_services.h"
 #include "service/service.h"
-#include "service/stored_services.h"
 
 namespace lh {
 

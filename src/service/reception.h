@@ -4,7 +4,7 @@
 
 #include "base/rate.h"
 #include "circuit/dial.h"
-#include "service/desk.h"
+#include "intro/desk.h"
 #include "service/resume_rush.h"
 #include "service/sessions.h"
 

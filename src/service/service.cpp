@@ -87,7 +87,12 @@ Service::Service(HostCommons& commons, const Identity& identity, const ServiceCo
   sessions_.guard = std::bind_front(&StreamGate::guard, &gate_);
   gate_.on_stuck = [this] { sessions_.abort(); };
   reception_.duty = [this] { return duty(); };
-  reception_.answer_knock = std::bind_front(&Siblings::answer_knock, &siblings_);
+  reception_.answer_knock = [this](PointKey& point, ByteSpan sealed) {
+    const auto remember = [&](const Digest& knock, Period period) {
+      return point.replays.remember(knock, period);
+    };
+    return siblings_.answer_knock(point.token, remember, sealed);
+  };
   publisher_.on_status = [this] {
     keep_seat_points();
     check_reachable();

@@ -1,15 +1,15 @@
 #pragma once
 
+#include "acl/stream_gate.h"
 #include "base/json.h"
 #include "crypto/address.h"
 #include "directory/publisher.h"
-#include "service/identity.h"
-#include "service/origin_network.h"
-#include "service/point_set.h"
+#include "intro/origin_network.h"
+#include "intro/point_set.h"
+#include "intro/seat_points.h"
+#include "keys/identity.h"
+#include "replica/siblings.h"
 #include "service/reception.h"
-#include "service/seat_points.h"
-#include "service/siblings.h"
-#include "service/stream_gate.h"
 
 namespace lh {
 

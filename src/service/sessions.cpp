@@ -1,9 +1,9 @@
 #include "service/sessions.h"
 
+#include "backend/alias.h"
+#include "backend/health_probe.h"
 #include "crypto/client_key_text.h"
 #include "directory/any_key.h"
-#include "service/alias.h"
-#include "service/health_probe.h"
 
 namespace lh {
 namespace {

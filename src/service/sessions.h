@@ -2,13 +2,13 @@
 
 #include <list>
 
+#include "backend/backend.h"
+#include "backend/loop_commons.h"
+#include "backend/port_health.h"
+#include "backend/stream_room.h"
 #include "base/expiring.h"
 #include "base/owned.h"
-#include "service/backend.h"
-#include "service/config.h"
-#include "service/loop_commons.h"
-#include "service/port_health.h"
-#include "service/stream_room.h"
+#include "keys/config.h"
 #include "session/tunnel.h"
 
 namespace lh {

@@ -1,9 +1,9 @@
 #pragma once
 
 #include "base/json.h"
+#include "linux/process.h"
+#include "linux/state_folder.h"
 #include "roster/network_file.h"
-#include "runtime/process.h"
-#include "runtime/state_folder.h"
 
 namespace lh {
 

@@ -3,16 +3,16 @@
 set(src ${PROJECT_SOURCE_DIR}/src)
 file(GLOB sources CONFIGURE_DEPENDS *.cpp
   ${src}/base/*.cpp ${src}/crypto/*.cpp ${src}/wire/*.cpp ${src}/roster/*.cpp ${src}/link/*.cpp
-  ${src}/relay/*.cpp ${src}/runtime/*.cpp ${src}/session/*.cpp)
+  ${src}/linux/*.cpp ${src}/relay/*.cpp ${src}/runtime/*.cpp ${src}/session/*.cpp)
 list(REMOVE_ITEM sources ${src}/relay/bridge_relay.cpp ${src}/relay/relay.cpp ${src}/session/tunnel.cpp)
 foreach(name
     authority/agreement authority/capacity_steps
     authority/council authority/decide authority/listing authority/old_vote
-    authority/recovery authority/rejoin authority/reports circuit/hop_handshake circuit/pins
-    circuit/pins_file config/arguments config/config config/setting control/answer control/control
-    directory/arc_record directory/catch_up directory/seat_reading
-    directory/descriptor directory/directory directory/notices directory/seal_label
-    directory/rings directory/seat directory/shelf directory/toll feed/enrolment http/html
+    authority/recovery authority/rejoin authority/reports circuit/hop_handshake guard/pins
+    guard/pins_file config/arguments config/config config/setting control/answer control/control
+    dirstore/arc_record dirstore/catch_up dirstore/seat_reading
+    directory/descriptor dirstore/directory dirstore/notices dirstore/seal_label
+    directory/rings dirstore/seat dirstore/shelf directory/toll feed/enrolment http/html
     http/http_message names/name names/name_list proxy/address_book proxy/dialect proxy/error_page
     proxy/failure proxy/http_exchange proxy/http_proxy proxy/socks)
   list(APPEND sources ${src}/${name}.cpp)

@@ -1,5 +1,5 @@
 // A directory's requests and its peers' answers, and descriptors from a service that lies.
-#include "directory/directory.h"
+#include "dirstore/directory.h"
 
 #include "crypto/box.h"
 #include "directory/descriptor.h"

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "runtime/system_loop.h"
+#include "linux/system_loop.h"
 #include "support/temp_folder.h"
 #include "wire/cell.h"
 #include "wire/codec.h"

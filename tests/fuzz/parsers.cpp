@@ -2,11 +2,11 @@
 #include <fstream>
 
 #include "authority/agreement.h"
-#include "circuit/pins_file.h"
 #include "config/setting.h"
 #include "crypto/key_file.h"
 #include "directory/descriptor.h"
 #include "fuzz.h"
+#include "guard/pins_file.h"
 #include "names/name_list.h"
 #include "roster/network_clock.h"
 #include "wire/fork.h"

@@ -5,9 +5,9 @@
 
 #include "control/control.h"
 #include "fuzz.h"
+#include "linux/system_loop.h"
 #include "proxy/http_proxy.h"
 #include "proxy/socks.h"
-#include "runtime/system_loop.h"
 #include "support/fake_pipe.h"
 #include "unit/client/support.h"
 

@@ -1,5 +1,5 @@
 # build/tests/library_checks uses the shared library as an application does. It needs a network,
-# so tests/e2e/test_library.py runs it.
+# so tests/e2e/capi/test_library.py runs it.
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(library_checks ${sources})
 target_link_libraries(library_checks PRIVATE shared_library GTest::gtest_main)

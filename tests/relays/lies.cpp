@@ -7,8 +7,8 @@
 
 #include "crypto/key_file.h"
 #include "directory/descriptor.h"
-#include "directory/directory.h"
-#include "directory/server.h"
+#include "dirstore/directory.h"
+#include "dirstore/server.h"
 #include "orders.h"
 #include "wire/codec.h"
 

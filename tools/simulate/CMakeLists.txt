@@ -4,7 +4,7 @@ file(GLOB sources CONFIGURE_DEPENDS *.cpp machine/*.cpp stand_ins/*.cpp)
 list(FILTER sources EXCLUDE REGEX "/main.cpp$")
 add_library(simulate OBJECT ${sources} ../crowd/reader.cpp ../flood/flood.cpp ../flood/ledger.cpp)
 target_include_directories(simulate PUBLIC . ../crowd ../flood)
-target_link_libraries(simulate PUBLIC authority relay service client)
+target_link_libraries(simulate PUBLIC authority client linux relay service)
 # See hello_copier.h.
 set(intro_point
   _ZN2lh10IntroPoint6handleESt4spanIKhLm18446744073709551615EESt10unique_ptrINS_3HopESt14default_deleteIS5_EE)

@@ -1,10 +1,10 @@
 #include "cast.h"
 
+#include "acl/guest_list.h"
 #include "authority/authority.h"
 #include "client/client_key.h"
 #include "crypto/key_file.h"
-#include "service/guest_list.h"
-#include "service/identity.h"
+#include "keys/identity.h"
 
 namespace lh::sim {
 namespace {

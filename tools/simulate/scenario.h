@@ -2,8 +2,8 @@
 
 #include <string>
 
+#include "keys/config.h"
 #include "machine/machine.h"
-#include "service/config.h"
 
 // docs/scenarios.md describes these. Times count from when the traffic is in full.
 namespace lh::sim {

@@ -1,4 +1,4 @@
-// From measurements to weights. tests/unit/simulate/measuring_test.cpp has the measuring itself.
+// From measurements to weights. tests/simulation/measuring_test.cpp has the measuring itself.
 #include <gtest/gtest.h>
 
 #include <set>

@@ -4,7 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "feed/server.h"
-#include "runtime/system_loop.h"
+#include "linux/system_loop.h"
 #include "support/loopback.h"
 #include "support/temp_folder.h"
 #include "support/test_network.h"

@@ -3,8 +3,8 @@
 #include <gtest/gtest.h>
 
 #include "circuit/origin.h"
-#include "circuit/pins_file.h"
 #include "circuit/visit_circuits.h"
+#include "guard/pins_file.h"
 #include "support/cut_off_loop.h"
 #include "support/temp_folder.h"
 #include "support/test_network.h"

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "runtime/system_loop.h"
+#include "linux/system_loop.h"
 #include "support/cut_off_loop.h"
 #include "support/loopback.h"
 #include "support/stepped_loop.h"

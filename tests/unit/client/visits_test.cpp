@@ -4,7 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "runtime/system_loop.h"
+#include "linux/system_loop.h"
 #include "support/loopback.h"
 #include "support/temp_folder.h"
 #include "support/test_network.h"

@@ -8,8 +8,8 @@
 #include "base/error.h"
 #include "control/answer.h"
 #include "control/ask.h"
-#include "runtime/state_folder.h"
-#include "runtime/system_loop.h"
+#include "linux/state_folder.h"
+#include "linux/system_loop.h"
 #include "support/temp_folder.h"
 
 namespace lh {

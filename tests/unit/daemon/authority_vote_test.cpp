@@ -6,7 +6,7 @@
 
 #include "authority/authority.h"
 #include "feed/follower.h"
-#include "runtime/system_loop.h"
+#include "linux/system_loop.h"
 #include "support/loopback.h"
 #include "support/temp_folder.h"
 

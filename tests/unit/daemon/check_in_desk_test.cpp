@@ -4,7 +4,7 @@
 
 #include "authority/reception.h"
 #include "feed/enrolment.h"
-#include "runtime/system_loop.h"
+#include "linux/system_loop.h"
 #include "support/loopback.h"
 #include "support/test_network.h"
 #include "wire/codec.h"

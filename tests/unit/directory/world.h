@@ -5,9 +5,9 @@
 #include <set>
 
 #include "authority/seat_repair.h"
-#include "directory/directory.h"
 #include "directory/lookup.h"
 #include "directory/publisher.h"
+#include "dirstore/directory.h"
 #include "memory_store.h"
 #include "roster/edit.h"
 #include "support/manual_scheduler.h"

@@ -6,7 +6,7 @@
 #include "feed/follower.h"
 #include "feed/roster_search.h"
 #include "feed/server.h"
-#include "runtime/system_loop.h"
+#include "linux/system_loop.h"
 #include "support/loopback.h"
 #include "support/manual_scheduler.h"
 #include "support/temp_folder.h"

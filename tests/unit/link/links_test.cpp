@@ -3,7 +3,7 @@
 #include "base/owned.h"
 #include "base/random.h"
 #include "link/conversation.h"
-#include "runtime/system_loop.h"
+#include "linux/system_loop.h"
 #include "support/loopback.h"
 #include "wire/link.h"
 

@@ -4,7 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "link/conversation.h"
-#include "runtime/system_loop.h"
+#include "linux/system_loop.h"
 #include "support/loopback.h"
 #include "wire/codec.h"
 #include "wire/hop.h"

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "runtime/system_loop.h"
+#include "linux/system_loop.h"
 #include "support/manual_scheduler.h"
 #include "support/run_loop.h"
 

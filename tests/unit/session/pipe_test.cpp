@@ -8,8 +8,8 @@
 
 #include <list>
 
-#include "runtime/local_readers.h"
-#include "runtime/system_socket.h"
+#include "linux/local_readers.h"
+#include "linux/system_socket.h"
 
 namespace lh {
 namespace {

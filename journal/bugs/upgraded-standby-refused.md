@@ -1,17 +1,0 @@
-# Visitors refused a standby whose superseding keys 0.4.0 had made
-
-**Found by** a model tester. It came of [an earlier fix](superseded-keys-come-back.md).
-
-**How it showed.** One host had the identity key and the ledger, and the other signing keys of the same generation from 0.4.0. Two periods after a failover, earlier visitors got `bad_descriptor` from the healthy standby.
-So they did from a retirement that 0.4.0 had made.
-
-**Cause.** The first host began to prove its generation at its upgrade. The standby could not, and a visitor must take no proof for generation 0, since a thief can leave its own out.
-
-**Fix.** Proofs belong to a generation, and not to a host: only one that 0.4.1 begins has them. The ledger's format says which, and 0.4.0 can read neither the ledger nor the keys of such a generation, so it has no host without a proof.
-All other files stay in 0.4.0's formats, so a vault can be upgraded before its hosts. A retirement is taken on the identity key's signature.
-
-**Considered.** A sibling could pass its proofs to the standby, but one that still runs 0.4.0 would publish none.
-
-**Cost.** An owner who superseded under 0.4.0 must supersede once more to keep earlier visitors from the old keys.
-
-**Tests.** `Signing.AGenerationThatTheLastReleaseBeganHasNoProofsAndKeepsItsFormats`, `StolenKeysInShortPeriods.ARetirementWithNoProofReachesThoseWhoHaveSeenOne`.

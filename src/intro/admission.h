@@ -1,0 +1,101 @@
+#pragma once
+
+#include <list>
+#include <map>
+
+#include "base/scheduler.h"
+#include "crypto/puzzle.h"
+#include "intro/capacity.h"
+
+namespace lh {
+
+// Decides when a host starts on each introduction. Every introduction point has a lane, ordered by
+// work, and lanes take turns: so a flood on one service, or a point that lies about work, delays
+// the others by one turn. Credits bound what a lane holds. It must outlive its lanes and slots.
+class Admission {
+ public:
+  // One that has waited this long is turned away, well before its point would give the host up.
+  static constexpr Duration kLongestWait = 1500ms;
+
+  // A share of the host's capacity, held from the start of an introduction until its join ends.
+  class Slot {
+   public:
+    explicit Slot(Admission& admission);
+    Slot(const Slot&) = delete;
+    Slot& operator=(const Slot&) = delete;
+    ~Slot();
+
+   private:
+    Admission& admission_;
+    std::uint64_t serial_;
+  };
+
+  // Runs exactly once, unless its lane is destroyed first, and gets null if the host is too busy.
+  // It must not destroy a lane.
+  using Turn = std::function<void(std::unique_ptr<Slot>)>;
+
+  class Lane {
+   public:
+    // Nothing is started while `backed_up` says that a join could not leave the host.
+    Lane(Admission& admission, std::function<bool()> backed_up)
+        : admission_(admission), backed_up_(std::move(backed_up)) {}
+    Lane(const Lane&) = delete;
+    Lane& operator=(const Lane&) = delete;
+    ~Lane();
+
+    void push(puzzle::Effort effort, Turn turn);
+    // How long the earliest has been waiting.
+    Duration delay() const;
+    // Whether the host has found that it can take no more.
+    bool saturated() const;
+    // Its point waits for an answer, or no longer does.
+    void set_owing(bool owing);
+    // How many of the host's points wait for one.
+    std::size_t owing_lanes() const { return admission_.owing_; }
+
+   private:
+    friend class Admission;
+    struct Entry {
+      Time since;
+      Turn turn;
+    };
+    using Entries = std::multimap<puzzle::Effort, Entry, std::greater<>>;
+    Entries::const_iterator earliest() const;
+    void shed();
+    void run(Entries::const_iterator entry, std::unique_ptr<Slot> slot);
+
+    Admission& admission_;
+    const std::function<bool()> backed_up_;
+    bool owing_ = false;
+    Entries entries_;
+    // In the rota exactly while it has entries.
+    std::list<Lane*>::iterator place_;
+  };
+
+  explicit Admission(Scheduler& scheduler)
+      : scheduler_(scheduler), start_(scheduler), tick_(scheduler) {}
+
+  // See Capacity.
+  void reached_vanguard(Duration further) { capacity_.reached_vanguard(scheduler_.now(), further); }
+  void reached_guard(Duration elapsed) { capacity_.reached_guard(scheduler_.now(), elapsed); }
+
+  std::size_t limit() const { return capacity_.limit(); }
+  std::size_t running() const { return running_.size(); }
+
+ private:
+  void start_soon();
+  void start();
+  void tick();
+
+  Scheduler& scheduler_;
+  Capacity capacity_;
+  std::list<Lane*> rota_;
+  // When each began.
+  std::map<std::uint64_t, Time> running_;
+  std::uint64_t next_serial_ = 0;
+  std::size_t owing_ = 0;
+  Timer start_;
+  Timer tick_;
+};
+
+}  // namespace lh

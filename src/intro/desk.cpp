@@ -1,0 +1,202 @@
+#include "intro/desk.h"
+
+#include "wire/cell.h"
+#include "wire/codec.h"
+
+namespace lh {
+namespace {
+
+// No visit waits for an answer, so under load many share a cell.
+constexpr Duration kBatchGap = 20ms;
+// Each point's answers need a cell of their own, so those of hundreds would fill a thin line. Then
+// "busy" waits longer for each further point, and meanwhile the point turns others away by itself.
+constexpr std::size_t kFewPoints = 16;
+constexpr Duration kGapForPoint = 40ms;
+// A point allows a longer silence to a host that has lately answered it late.
+constexpr Duration kLongestSilence = wire::kHostSilence / 2;
+constexpr Duration kLongestSilenceIfSlow = 4s;
+constexpr Duration kLate = 1250ms;
+constexpr Duration kSlowFor = 5s;
+constexpr std::size_t kMostAnswers = 512;
+constexpr std::size_t kMostRefusals = 32;
+static_assert(kMostAnswers * 5 + kMostRefusals * (wire::kMostSealedRefusal + 6) + 16 <=
+              kMostHopMessage);
+
+// The gap between the two is wider than what one doubling adds, so that the credit can settle.
+constexpr Duration kShortDelay = 50ms;
+constexpr Duration kLongDelay = 400ms;
+// About a round trip to the point, so that each change is felt before the next.
+constexpr Duration kChangeGap = 200ms;
+constexpr Duration kBehindFor = 1s;
+constexpr Duration kPressedFor = 2s;
+
+// Under load the next introductions may be held up on their way here, and the point must not take
+// that for the host's silence. Each beat is earned by some introductions, so that they add little.
+constexpr Duration kBeatGap = 400ms;
+constexpr std::size_t kBeatPrice = 8;
+constexpr std::size_t kMostEarned = kBeatPrice * (wire::kHostOverdue / kBeatGap);
+// A delay on the way that lasts is forgotten at this pace, since it may be the clocks' doing.
+constexpr int kForgetting = 20;
+// No registration outlives a delay this long, so one of the two clocks has jumped.
+constexpr Duration kClockJump = 30s;
+
+}  // namespace
+
+bool Introduction::crowded() const {
+  const auto open = desk.lock();
+  if (!open) return false;
+  return std::max(open->crowded_, open->shed_) > deadline - wire::kLongestJoin ||
+         open->lane_.saturated();
+}
+
+void Introduction::answer(wire::Verdict verdict) const {
+  if (const auto open = desk.lock()) open->answer(number, verdict);
+}
+
+void Introduction::refuse(Bytes sealed_refusal) const {
+  if (const auto open = desk.lock()) {
+    open->outbox_.refusals.push_back({number, std::move(sealed_refusal)});
+    open->send_soon();
+  }
+}
+
+Desk::Desk(Scheduler& scheduler, Admission& admission, Receiver& receiver, PointCircuit& circuit,
+           std::shared_ptr<PointKey> key)
+    : scheduler_(scheduler),
+      receiver_(receiver),
+      circuit_(circuit),
+      key_(std::move(key)),
+      lane_(admission, [&circuit] { return circuit.backed_up(); }),
+      epoch_(scheduler.now()),
+      timed_(epoch_),
+      send_(scheduler),
+      beat_(scheduler) {}
+
+// Beyond the least that it takes.
+Duration Desk::time_on_the_way(std::uint32_t clock_ms) {
+  const Time now = scheduler_.now();
+  const Time shown = now - std::chrono::milliseconds(clock_ms);
+  epoch_ += (now - std::exchange(timed_, now)) / kForgetting;
+  if (shown - epoch_ > kClockJump) epoch_ = shown;
+  epoch_ = std::clamp(epoch_, shown - wire::kHostOverdue, shown);
+  return shown - epoch_;
+}
+
+bool Desk::take(wire::Introductions batch) {
+  unanswered_ += batch.forwarded.size();
+  // The point may not yet have heard of a lower credit.
+  if (batch.forwarded.empty() || unanswered_ > std::size_t{1} << highest_credit_) return false;
+  // A point gives its count only with the next introduction, however long that takes to come.
+  const bool lately = scheduler_.now() - std::max(timed_, sent_) <= kPressedFor;
+  if (batch.turned_away > 0) receiver_.note_busy(batch.turned_away, lately);
+  if (!silent_since_) silent_since_ = scheduler_.now();
+  lane_.set_owing(true);
+  waiting_at_point_ = batch.waiting;
+  earned_ = std::min(earned_ + batch.forwarded.size() + batch.waiting, kMostEarned);
+  const Time sent = scheduler_.now() - time_on_the_way(batch.clock_ms);
+  const bool crowd = unanswered_ + batch.waiting + batch.turned_away >= wire::kLeastCrowd;
+  for (wire::Forwarded& forwarded : batch.forwarded) {
+    if (forwarded.sealed.size() > wire::kMostSealedIntroduction) return false;
+    const Time began = sent - std::chrono::milliseconds(forwarded.waited_ms);
+    if (scheduler_.now() - began > kLongDelay) queued_ = scheduler_.now();
+    if (crowd || sent - began > Admission::kLongestWait) crowded_ = scheduler_.now();
+    lane_.push(std::min(forwarded.effort, puzzle::kMaxEffort),
+               [this, number = next_number_++, began, crowd, sealed = std::move(forwarded.sealed)](
+                   std::unique_ptr<Admission::Slot> slot) mutable {
+                 if (!slot) return answer(number, wire::Verdict::kBusy);
+                 if (scheduler_.now() - began > kOldest) {
+                   const bool lacks_room = crowd || pressed();
+                   return answer(number, lacks_room ? wire::Verdict::kBusy : wire::Verdict::kLate);
+                 }
+                 receiver_.receive({key_, std::move(sealed), std::move(slot), weak_from_this(),
+                                    number, began + wire::kLongestJoin});
+               });
+  }
+  return true;
+}
+
+bool Desk::pressed() const {
+  const Time recently = scheduler_.now() - kPressedFor;
+  return shed_ > recently || (queued_ > recently && lane_.saturated());
+}
+
+void Desk::withdraw(bool at_once) {
+  withdrawn_ = true;
+  if (at_once) send();
+}
+
+void Desk::answer(std::uint32_t number, wire::Verdict verdict) {
+  --unanswered_;
+  if (verdict == wire::Verdict::kBusy) shed_ = scheduler_.now();
+  outbox_.answers.push_back({number, verdict});
+  send_soon(verdict == wire::Verdict::kBusy);
+}
+
+Duration Desk::busy_gap() const {
+  const auto many = static_cast<int>(std::max(lane_.owing_lanes(), kFewPoints) - kFewPoints);
+  return many * kGapForPoint;
+}
+
+void Desk::send_soon(bool may_wait) {
+  if (outbox_.answers.size() >= kMostAnswers || outbox_.refusals.size() >= kMostRefusals) {
+    return send();
+  }
+  const Time now = scheduler_.now();
+  Time due = std::max(now, sent_ + kBatchGap);
+  if (may_wait && silent_since_) {
+    const Duration longest = now < slow_until_ ? kLongestSilenceIfSlow : kLongestSilence;
+    due = std::max(due, *silent_since_ + std::min(busy_gap(), longest));
+  }
+  if (due < send_.deadline()) send_.start_at(due, [this] { send(); });
+}
+
+void Desk::send() {
+  send_.stop();
+  sent_ = scheduler_.now();
+  review_credit();
+  speak();
+}
+
+void Desk::speak() {
+  const Time now = scheduler_.now();
+  if (silent_since_ && now - *silent_since_ >= kLate) slow_until_ = now + kSlowFor;
+  silent_since_ = unanswered_ > 0 ? std::optional(now) : std::nullopt;
+  lane_.set_owing(unanswered_ > 0);
+  if (earned_ >= kBeatPrice && busy_gap() <= kBeatGap) {
+    beat_.start(kBeatGap, [this] {
+      earned_ -= kBeatPrice;
+      speak();
+    });
+  }
+  outbox_.credit = credit_;
+  outbox_.withdrawn = withdrawn_;
+  // A seat then sends visitors to the other points, before this key has to turn them away.
+  const bool behind = now - queued_ < kBehindFor || (key_->leeway && key_->replays.nearly_full());
+  outbox_.load = pressed() ? wire::Load::kFull : (behind ? wire::Load::kBehind : wire::Load::kCalm);
+  circuit_.send(wire::encode<wire::FromHost>(std::exchange(outbox_, {})));
+}
+
+void Desk::review_credit() {
+  const Time now = scheduler_.now();
+  const Duration delay = lane_.delay();
+  if (delay > kShortDelay || waiting_at_point_ > 0) queued_ = now;
+  if (delay > kLongDelay) crowded_ = now;
+  if (now - credit_changed_ < kChangeGap) return;
+
+  const std::size_t window = std::size_t{1} << credit_;
+  int step = 0;
+  // The wait of one that was sent under an earlier credit says nothing of this one.
+  const bool too_long = delay > kLongDelay && now - delay > credit_changed_ + kChangeGap;
+  if (now - shed_ < kChangeGap || (too_long && lane_.saturated())) {
+    // Not again until the last cut has taken effect.
+    step = unanswered_ <= window ? -1 : 0;
+  } else if (delay < kShortDelay && (waiting_at_point_ > 0 || credit_ < kCalmCredit)) {
+    step = waiting_at_point_ >= 2 * window && !pressed() ? 2 : 1;
+  }
+  if (step == 0) return;
+  credit_ = static_cast<wire::Credit>(std::clamp<int>(credit_ + step, 0, wire::kMostCredit));
+  highest_credit_ = std::max(highest_credit_, credit_);
+  credit_changed_ = now;
+}
+
+}  // namespace lh

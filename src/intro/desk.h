@@ -1,0 +1,128 @@
+#pragma once
+
+#include "crypto/dh.h"
+#include "intro/admission.h"
+#include "intro/hello_memory.h"
+#include "intro/point_network.h"
+#include "session/early.h"
+#include "wire/intro.h"
+
+namespace lh {
+
+// How far the time in a blind hello may be from the host's. Each side is drawn by itself, so that
+// refusals do not show the host's time.
+struct Leeway {
+  std::chrono::milliseconds behind;
+  std::chrono::milliseconds ahead;
+};
+
+// What a descriptor lists for one point, and all that has been accepted under it. It is never
+// stored, so a key cannot outlive its replay memory. At a seat the key is the period's, and hellos
+// expire instead.
+struct PointKey {
+  wire::IntroToken token;
+  DhKey key;
+  HelloMemory replays;
+  // The point owns them, since this may be destroyed on another thread.
+  std::weak_ptr<const EarlyKeys> early_keys;
+  wire::KeeperId keeper;
+  // Set at a seat, where hellos are blind.
+  std::optional<Leeway> leeway;
+};
+
+class Desk;
+
+// An introduction whose turn has come. Its holder answers it exactly once.
+struct Introduction {
+  std::shared_ptr<PointKey> point;
+  Bytes sealed;
+  std::unique_ptr<Admission::Slot> slot;
+  std::weak_ptr<Desk> desk;
+  std::uint32_t number = 0;
+  // By when it must have been joined or refused.
+  Time deadline;
+
+  // Whether there has been a crowd since it came, or the host is at its capacity.
+  bool crowded() const;
+  // Both do nothing once the circuit has closed: the point has then told the client so.
+  void answer(wire::Verdict verdict) const;
+  // After kAccepted.
+  void refuse(Bytes sealed_refusal) const;
+};
+
+// Whoever serves a service's introductions.
+class Receiver {
+ public:
+  virtual ~Receiver() = default;
+  // Answering kBusy says that the service has no room of its own, and lowers the credit.
+  virtual void receive(Introduction introduction) = 0;
+  // A point has told that many visitors that the service is busy, maybe long ago.
+  virtual void note_busy(std::size_t /*visitors*/, bool /*lately*/) {}
+  // For a new early key. Nothing if no early data is wanted.
+  virtual std::optional<wire::EarlyStamp> early_stamp() const = 0;
+};
+
+// The host's end of one registration: it takes introductions, batches their answers, and sets the
+// point's credit so that a short queue stands at the host and the rest wait at the point.
+class Desk : public std::enable_shared_from_this<Desk> {
+ public:
+  static constexpr wire::Credit kCalmCredit = 5;
+  // One that reached its point longer ago is not started: the point might answer for it first.
+  static constexpr Duration kOldest = wire::kHostOverdue - 1500ms;
+
+  // The circuit must outlive it.
+  Desk(Scheduler& scheduler, Admission& admission, Receiver& receiver, PointCircuit& circuit,
+       std::shared_ptr<PointKey> key);
+
+  // False if the point has broken the protocol.
+  [[nodiscard]] bool take(wire::Introductions batch);
+  // Whether the point has lately had more than the host could take.
+  bool pressed() const;
+  // Every later message says that the service is stopping. `at_once` sends one for that alone.
+  void withdraw(bool at_once);
+
+ private:
+  friend struct Introduction;
+  void answer(std::uint32_t number, wire::Verdict verdict);
+  Duration time_on_the_way(std::uint32_t clock_ms);
+  Duration busy_gap() const;
+  void send_soon(bool may_wait = false);
+  void send();
+  void speak();
+  void review_credit();
+
+  Scheduler& scheduler_;
+  Receiver& receiver_;
+  PointCircuit& circuit_;
+  std::shared_ptr<PointKey> key_;
+  Admission::Lane lane_;
+
+  wire::Credit credit_ = kCalmCredit;
+  wire::Credit highest_credit_ = kCalmCredit;
+  bool withdrawn_ = false;
+  std::size_t unanswered_ = 0;
+  std::size_t waiting_at_point_ = 0;
+  std::uint32_t next_number_ = 0;
+  Time credit_changed_{};
+  // When some were last waiting, here or at the point, and when one was last turned away here.
+  Time queued_{};
+  Time shed_{};
+  // When there was last more of a queue than a congested network alone would cause.
+  Time crowded_{};
+
+  // When the point's clock read 0, going by its quickest messages, and when that was worked out.
+  Time epoch_;
+  Time timed_;
+
+  wire::Answers outbox_;
+  Time sent_{};
+  // Since when the point has been owed an answer and has heard nothing.
+  std::optional<Time> silent_since_;
+  // Until then the point knows this host to be slow.
+  Time slow_until_{};
+  Timer send_;
+  std::size_t earned_ = 0;
+  Timer beat_;
+};
+
+}  // namespace lh

@@ -1,0 +1,80 @@
+#include "intro/origin_network.h"
+
+#include "circuit/dial.h"
+#include "roster/rulings.h"
+#include "wire/codec.h"
+#include "wire/intro.h"
+
+namespace lh {
+namespace {
+
+constexpr int kAttempts = 3;
+
+class DialledCircuit final : public PointCircuit {
+ public:
+  DialledCircuit(Origin& origin, Colour colour, const NodeId& relay)
+      : dial_(std::make_unique<Dial>(
+            origin, colour, relay,
+            wire::ToIntroPoint{wire::encode<wire::IntroRequest>(wire::Attend{})},
+            origin.overloaded(colour) ? 1 : kAttempts)) {
+    dial_->on_failed = [this] { on_closed(); };
+    dial_->on_reply = [this](std::unique_ptr<Circuit> circuit, ByteSpan reply) {
+      if (!reply.empty()) return;
+      circuit_ = std::move(circuit);
+      // A point that hears nothing turns visitors away, so answers must not wait behind joins.
+      circuit_->send_first();
+      circuit_->on_message = [this](ByteSpan message) { on_message(message); };
+      circuit_->on_closed = [this] { on_closed(); };
+      dial_.reset();
+      on_open();
+    };
+  }
+
+  void send(ByteSpan message) override { circuit_->send(message); }
+  bool backed_up() const override { return circuit_->backed_up(); }
+
+ private:
+  std::unique_ptr<Dial> dial_;
+  std::unique_ptr<Circuit> circuit_;
+};
+
+class RefusedCircuit final : public PointCircuit {
+ public:
+  explicit RefusedCircuit(Scheduler& scheduler) : timer_(scheduler) {
+    timer_.start(0s, [this] { on_closed(); });
+  }
+
+  void send(ByteSpan /*message*/) override {}
+  bool backed_up() const override { return false; }
+
+ private:
+  Timer timer_;
+};
+
+}  // namespace
+
+std::optional<NodeId> OriginNetwork::pick(const std::vector<NodeId>& taken) {
+  const Roster& roster = origin_.settled();
+  // One operator's outage should not take two points.
+  const RelayInfo* picked =
+      roster.pick(origin_.random(), Purpose::kMeeting, [&](const RelayInfo& relay) {
+        return std::ranges::none_of(taken, [&](const NodeId& id) {
+          const RelayInfo* held = roster.find(id);
+          return held != nullptr && same_family(*held, relay);
+        });
+      });
+  return picked != nullptr ? std::optional(picked->id) : std::nullopt;
+}
+
+std::uint32_t OriginNetwork::weight(const NodeId& relay) const {
+  const RelayInfo* listed = origin_.settled().find(relay);
+  return listed != nullptr ? listed->weight : 0;
+}
+
+std::unique_ptr<PointCircuit> OriginNetwork::dial(const NodeId& relay) {
+  // A point may outlast its relay's bar: at a seat, retired or frozen.
+  if (is_banned(origin_.settled(), relay)) return std::make_unique<RefusedCircuit>(origin_.loop());
+  return std::make_unique<DialledCircuit>(origin_, colour_, relay);
+}
+
+}  // namespace lh

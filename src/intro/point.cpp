@@ -1,0 +1,247 @@
+#include "intro/point.h"
+
+#include "base/backoff.h"
+#include "wire/codec.h"
+
+namespace lh {
+namespace {
+
+constexpr Duration kRegisterWithin = 5s;
+// Each quiet service is probed this often, at eight cells a time. The gap is drawn anew for each
+// word, or a guard and a point could match a circuit by its rhythm.
+constexpr Duration kShortestTrust = 60s;
+constexpr Duration kLongestTrust = 90s;
+// For the answer to a probe, and for that behind a strained guard.
+constexpr Duration kEchoWithin = 5s;
+constexpr Duration kEchoInStrain = 30s;
+// A registration that lasts this long clears the relay's record.
+constexpr Duration kSteady = 30s;
+constexpr Duration kLongestPause = 30s;
+constexpr Duration kOfflinePause = 2s;
+// A point that nobody waits for is put off this long, and this often, while the network is
+// strained.
+constexpr Duration kStrainPause = 20s;
+constexpr int kMostPutOff = 8;
+// A slow line is strained for good, and must still be rid of a relay that will not have it.
+constexpr Duration kLongestExcuse = 10min;
+constexpr Duration kWaitForStem = 400ms;
+constexpr Duration kUsualDial = 1s;
+// Its own, and one to each directory for the descriptor that lists it.
+constexpr std::size_t kCircuitsForNewPoint = 6;
+
+Turnstile::Rank rank_of(Point::Turn turn) {
+  if (turn == Point::Turn::kInUse) return Turnstile::Rank{3};
+  if (turn == Point::Turn::kVisited) return Turnstile::Rank{2};
+  return turn >= Point::Turn::kUrgent ? Turnstile::Rank{1} : Turnstile::Rank{0};
+}
+
+}  // namespace
+
+Point::Point(const PointContext& context, const NodeId& relay)
+    : context_(context),
+      relay_(relay),
+      registration_(wire::Register{Secret::generate(), Desk::kCalmCredit}),
+      early_keys_(std::make_shared<EarlyKeys>(context.scheduler, context.random)),
+      timer_(context.scheduler) {
+  begin(wire::intro_token(relay, std::get<wire::Register>(registration_).secret), std::nullopt);
+}
+
+Point::Point(const PointContext& context, const NodeId& relay, const Delegation& delegation,
+             Revision revision)
+    : context_(context),
+      relay_(relay),
+      early_keys_(
+          std::make_shared<EarlyKeys>(context.scheduler, context.random, delegation.signing_seed)),
+      timer_(context.scheduler) {
+  const wire::IntroToken token = wire::seat_token(relay, delegation.certificate.blinded);
+  registration_ =
+      wire::RegisterAtSeat{delegation.certificate,
+                           delegation.signing_key().sign(wire::kSeatRegistrationLabel, token.bytes),
+                           revision, Desk::kCalmCredit};
+  const auto draw = [&] {
+    return std::chrono::floor<std::chrono::milliseconds>(
+        context.random.between(kLeastLeeway, kMostLeeway));
+  };
+  begin(token, Leeway{draw(), draw()});
+}
+
+void Point::begin(const wire::IntroToken& token, std::optional<Leeway> leeway) {
+  key_ = std::make_shared<PointKey>(PointKey{token, early_keys_->intro_key(),
+                                             HelloMemory(context_.replay_limit), early_keys_,
+                                             early_keys_->keeper(), leeway});
+  early_keys_->on_replaced = [this] { offer_early_key(); };
+  dial_soon();
+}
+
+void Point::wake() {
+  // What failed as the network went was not the relay's doing.
+  if (!registered()) strikes_ = failed_dials_ = 0;
+  if (!circuit_ && turn_ == Turn::kNone) dial_soon();
+}
+
+void Point::offer_early_key() {
+  if (!registered()) return;
+  wire::EarlyOffer offer;
+  if (const auto stamp = context_.receiver.early_stamp()) offer.key = early_keys_->offer(*stamp);
+  if (!std::exchange(offered_, offer.key.has_value()) && !offered_) return;
+  circuit_->send(wire::encode<wire::FromHost>(offer));
+}
+
+void Point::set_revision(Revision revision) {
+  Revision& told = std::get<wire::RegisterAtSeat>(registration_).revision;
+  if (std::exchange(told, revision) == revision) return;
+  // The seat may have refused the lower one.
+  open_ ? circuit_->send(wire::encode<wire::FromHost>(wire::Serving{revision})) : wake();
+}
+
+void Point::dial_soon() {
+  if (!context_.network.online()) return timer_.start(kOfflinePause, [this] { dial_soon(); });
+  timer_.stop();
+  turn_ = Turn::kWanted;
+  on_change();
+}
+
+void Point::give_turn(Turn turn, Duration spread) {
+  if (turn_ == Turn::kNone || turn <= turn_) return;
+  turn_ = turn;
+  if (turn >= Turn::kUrgent) return line_up();
+  const std::size_t circuits = ever_registered_ || at_seat() ? 1 : kCircuitsForNewPoint;
+  timer_.start_at(context_.pace.leisurely(context_.scheduler.now(), circuits) +
+                      context_.random.between(0s, spread),
+                  [this] { line_up(); });
+}
+
+void Point::hurry(Duration within) {
+  if (turn_ != Turn::kLeisurely || !timer_.running()) return;
+  const Time moment = context_.scheduler.now() + context_.random.between(0s, within);
+  timer_.start_at(std::min(moment, timer_.deadline()), [this] { give_turn(Turn::kUrgent, 0s); });
+}
+
+// Behind a strained guard, a dial to another point would only wait in the same queue.
+bool Point::hopeful() const {
+  return registered() || turn_ >= Turn::kUrgent ||
+         (circuit_ &&
+          (context_.scheduler.now() < dialled_at_ + kUsualDial || context_.network.strained()));
+}
+
+void Point::line_up() {
+  // One that has worked, and whose dials now fail, has pauses of its own.
+  const bool fresh = !ever_registered_ || failed_dials_ == 0;
+  if (turn_ == Turn::kLeisurely && fresh && context_.network.strained() &&
+      put_off_++ < kMostPutOff) {
+    return timer_.start(context_.random.between(kStrainPause / 2, kStrainPause),
+                        [this] { line_up(); });
+  }
+  timer_.stop();
+  place_.emplace(context_.pace.dials(), rank_of(turn_), [this] { dial(); });
+}
+
+// A dial that is slow while the guard is calm waits for a relay further on, which must not be able
+// to hold up the host's other dials.
+void Point::review_place() {
+  place_review_.start(kUsualDial,
+                      [this] { context_.network.strained() ? review_place() : place_.reset(); });
+}
+
+void Point::dial() {
+  // Until it has a point, a new service cannot publish, and is `not_found`.
+  if (turn_ != Turn::kStarting && !context_.network.can_dial()) {
+    return timer_.start(context_.random.between(kWaitForStem / 2, kWaitForStem),
+                        [this] { dial(); });
+  }
+  put_off_ = 0;
+  turn_ = Turn::kNone;
+  if (!context_.network.online()) {
+    place_.reset();
+    return dial_soon();
+  }
+  review_place();
+  dialled_at_ = context_.scheduler.now();
+  circuit_ = context_.network.dial(relay_);
+  circuit_->on_open = [this] {
+    open_ = true;
+    circuit_->send(
+        std::visit([](const auto& it) { return wire::encode<wire::FromHost>(it); }, registration_));
+    timer_.start(kRegisterWithin, [this] { lose(); });
+  };
+  circuit_->on_message = [this](ByteSpan message) { hear(message); };
+  circuit_->on_closed = [this] { lose(); };
+}
+
+void Point::probe() {
+  timer_.start_at(context_.pace.probe(context_.scheduler.now()), [this] {
+    circuit_->send(wire::encode<wire::FromHost>(wire::Probe{}));
+    await_echo(context_.scheduler.now());
+  });
+}
+
+void Point::await_echo(Time sent) {
+  timer_.start(kEchoWithin, [this, sent] {
+    const bool queued =
+        context_.network.strained() && context_.scheduler.now() < sent + kEchoInStrain;
+    queued ? await_echo(sent) : lose();
+  });
+}
+
+void Point::withdraw() {
+  withdrawn_ = true;
+  if (desk_) desk_->withdraw(context_.pace.may_withdraw(context_.scheduler.now()));
+}
+
+void Point::hear(ByteSpan message) {
+  auto decoded = wire::decode<wire::ToHost>(message);
+  if (decoded && std::holds_alternative<wire::UnknownKind>(*decoded)) return;
+  if (!decoded || std::holds_alternative<wire::Registered>(*decoded) == registered()) return lose();
+  trusted_until_ =
+      context_.scheduler.now() + context_.random.between(kShortestTrust, kLongestTrust);
+  timer_.stop();
+  if (const auto* hearing = std::get_if<wire::Hearing>(&*decoded)) {
+    heard_ = hearing->heard;
+    return on_change();
+  }
+  if (auto* batch = std::get_if<wire::Introductions>(&*decoded)) {
+    const std::size_t count = batch->forwarded.size();
+    return desk_->take(std::move(*batch)) ? on_introductions(count) : lose();
+  }
+  place_review_.stop();
+  place_.reset();
+  failed_dials_ = 0;
+  desk_ = std::make_shared<Desk>(context_.scheduler, context_.admission, context_.receiver,
+                                 *circuit_, key_);
+  if (withdrawn_) desk_->withdraw(false);
+  offer_early_key();
+  ever_registered_ = heard_ = true;
+  registered_at_ = context_.scheduler.now();
+  on_change();
+}
+
+void Point::lose() {
+  const Time now = context_.scheduler.now();
+  if (registered() && now - registered_at_ >= kSteady) strikes_ = 0;
+  if (registered()) excused_until_ = Time::max();
+  const bool excused = !registered() && context_.network.strained() && now < excused_until_;
+  if (excused) excused_until_ = std::min(excused_until_, now + kLongestExcuse);
+  if (context_.network.online() && !excused) {
+    // One that has never worked is not worth a second try while there are others.
+    strikes_ += registered() ? 1 : (ever_registered_ ? 2 : kFailing);
+  }
+  if (!registered()) ++failed_dials_;
+  place_review_.stop();
+  place_.reset();
+  desk_.reset();
+  circuit_.reset();
+  open_ = false;
+  offered_ = false;
+
+  if (strikes_ < kFailing && !excused) {
+    dial_soon();
+  } else {
+    const int doublings = (excused ? std::max(strikes_, failed_dials_) : strikes_) / 2;
+    const Duration pause =
+        std::max(doubled(250ms, doublings, kLongestPause), excused ? kOfflinePause : 0s);
+    timer_.start(context_.random.between(pause / 2, pause), [this] { dial_soon(); });
+  }
+  on_change();
+}
+
+}  // namespace lh

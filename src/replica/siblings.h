@@ -1,0 +1,140 @@
+#pragma once
+
+#include "crypto/replay_memory.h"
+#include "directory/lookup.h"
+#include "directory/seat_couriers.h"
+#include "keys/identity.h"
+#include "replica/sibling_check.h"
+#include "replica/watch_pace.h"
+
+namespace lh {
+
+// Keeps a Membership in touch with the other instances of its service, over real circuits: it makes
+// the lookups and knocks that are asked for, watches, and answers knocks.
+class Siblings {
+ public:
+  // All must outlive it.
+  Siblings(Origin& origin, RosterRings& rings, SeatCouriers& couriers, WatchPace& pace,
+           const Identity& identity, Membership& membership);
+
+  // Nothing is sent before this, which comes with the service's turn to start.
+  void start() { started_ = started_.value_or(now()); }
+  // Nothing is sent after this.
+  void stop();
+  // While it has no working point of its own, another's silence means nothing.
+  void set_cut_off(bool cut_off);
+  // The membership has been told something.
+  void review_soon();
+  // For a descriptor whose signature has been checked.
+  std::optional<DescriptorContents> read(const wire::Descriptor& descriptor) const;
+  // Takes note of a descriptor's signer, and returns `superseded`.
+  bool note_signer(const PublicKey<DescriptorRole>& signer, Period period);
+  // Whether a directory has shown later signing keys than this host's.
+  bool superseded() const { return superseded_; }
+  // Nothing unless that is a knock. `remember` is the replay memory of the point with that token.
+  using Remember = std::function<ReplayMemory::Finding(const Digest&, Period)>;
+  std::optional<Bytes> answer_knock(const wire::IntroToken& token, const Remember& remember,
+                                    ByteSpan sealed);
+  // A visitor has come to an instance that stands by. True if its leader has only just been heard.
+  // Otherwise that is checked now.
+  bool is_leader_fresh();
+  // Whether it has every revocation that was made over a few seconds ago, on any host: each other
+  // instance has answered a knock since then, or else the directories have. Asking renews that.
+  bool holds_lease();
+  // Looks for instances that it does not know of, and calls `done` once the membership has none
+  // unconfirmed, or their leases have run out. It gets whether a directory answered.
+  void await_confirmations(std::function<void(bool has_looked)> done);
+
+  // Since when a successor has had this process's state folder, if one has.
+  std::function<std::optional<Time>()> lent_at = [] { return std::nullopt; };
+  // The membership may have changed.
+  Callback<> on_change;
+  // A lookup has found this, and the membership has merged it.
+  Callback<const Fetched&> on_found;
+
+ private:
+  using Kind = SiblingCheck::Kind;
+  struct Contact {
+    // When it was last heard, and when a check of it last ended.
+    Time heard = Time::min();
+    Time checked{};
+    // When the last check began whose answer had no further revocations.
+    Time synced = Time::min();
+    // Its last check brought no word on its revocations.
+    bool unanswered = false;
+    int silences = 0;
+    Kind wanted = Kind::kRoutine;
+    std::optional<Turnstile::Turn> turn;
+    std::unique_ptr<SiblingCheck> check;
+  };
+  struct Waiter {
+    Time began;
+    std::function<void(bool)> done;
+  };
+
+  Time now() const { return origin_.loop().now(); }
+  bool online() const;
+  const KnockKey* key_for(Period period);
+  bool is_own(const PublicKey<DescriptorRole>& signer, Period period) const;
+  void review();
+  Time synced_with(const InstanceId& id) const;
+  Time lease_start() const;
+  bool keeps_lease() const;
+  void renew_lease();
+  void look_up();
+  void end_lookup(bool learned);
+  void check(const InstanceId& id, Kind kind);
+  void end_check(InstanceId id, const SiblingCheck::Outcome& outcome);
+  void check_next_leaders(const InstanceId& lost);
+  std::optional<std::pair<Time, InstanceId>> next_watch() const;
+  void watch(bool hurried);
+  void seek_original();
+  void note_heard(const InstanceId& id);
+  std::optional<Time> synced_with_unmet_successor() const;
+  bool is_lookup_needed() const;
+  void seek_confirmations();
+  void answer_waiters();
+
+  Origin& origin_;
+  RosterRings& rings_;
+  SeatCouriers& couriers_;
+  WatchPace& pace_;
+  const Identity& identity_;
+  Membership& membership_;
+  const Colour colour_;
+  std::optional<Time> started_;
+  bool cut_off_ = false;
+  bool superseded_ = false;
+  // For the few periods around the present, so that no junk hello costs a blinding.
+  std::map<Period, KnockKey> keys_;
+  std::map<InstanceId, Contact> contacts_;
+  std::optional<Turnstile::Turn> lookup_turn_;
+  std::unique_ptr<Lookup> lookup_;
+  Membership::Edition lookup_edition_ = 0;
+  bool hinted_ = false;
+  // When this lookup began, the last that learned something, and the last that had a quorum.
+  Time lookup_began_{};
+  Time learned_ = Time::min();
+  Time looked_ = Time::min();
+  Time lease_asked_ = Time::min();
+  // An instance that was dropped as silent may only have paused, with a lease until then.
+  Time dropped_lease_end_ = Time::min();
+  bool lease_wants_lookup_ = false;
+  // Set while it waits in the pace's line.
+  std::shared_ptr<WatchPace::Watcher> watcher_;
+  std::vector<Waiter> waiters_;
+  // The lookup has had its time, or the next may begin.
+  Timer lookup_timer_;
+  Timer stranger_{origin_.loop()};
+  // See Membership::dropped_runs.
+  struct Search {
+    Timer pause;
+    int knocks = 0;
+    std::shared_ptr<WatchPace::Watcher> watcher;
+    std::unique_ptr<Knocker> knocker;
+  } original_{Timer(origin_.loop())};
+  Timer renewal_{origin_.loop()};
+  Timer review_;
+};
+
+}  // namespace lh

@@ -1,0 +1,22 @@
+"""What the docs and the changelog say of the program is so."""
+
+import re
+from pathlib import Path
+
+from harness import run
+from harness.program import ROOT
+
+
+def test_the_program_has_the_changelogs_newest_version():
+    newest = re.search(r"^## (\S+)", (ROOT / "CHANGELOG.md").read_text(), re.M)[1]
+    assert run("--version").stdout.split() == ["lanternhouse", newest]
+
+
+def test_the_known_issues_are_the_tests_that_are_expected_to_fail():
+    page = (ROOT / "docs/known-issues.md").read_text()
+    marked = {
+        f"{file.name}::{name}"
+        for file in Path(__file__).parents[1].rglob("test_*.py")
+        for name in re.findall(r"^@known_issue\n(?:(?!def ).*\n)*def (\w+)", file.read_text(), re.M)
+    }
+    assert set(re.findall(r"`(test_\w+\.py::\w+)`", page)) == marked

@@ -1,0 +1,159 @@
+#include "intro/desk.h"
+
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include "relay/intro_queue.h"
+#include "support/manual_scheduler.h"
+#include "wire/codec.h"
+
+namespace lh {
+namespace {
+
+class DeskTest : public testing::Test, Receiver, PointCircuit {
+ protected:
+  void receive(Introduction introduction) override {
+    introduction.answer(wire::Verdict::kAccepted);
+    introduction.slot.reset();
+    received_.push_back(std::move(introduction));
+  }
+  std::optional<wire::EarlyStamp> early_stamp() const override { return std::nullopt; }
+  void note_busy(std::size_t visitors, bool lately) override {
+    (lately ? busy_lately_ : busy_earlier_) += visitors;
+  }
+  void send(ByteSpan message) override {
+    ++messages_;
+    on_sent_(message);
+  }
+
+  // Whether the host starts on it.
+  bool forward(Duration waited, Duration on_the_way, std::size_t count = 1) {
+    const auto clock_ms = static_cast<std::uint32_t>((clock_.now() - began_) / 1ms);
+    clock_.advance(on_the_way);
+    const wire::Forwarded one{.waited_ms = static_cast<std::uint16_t>(waited / 1ms)};
+    const std::size_t before = received_.size();
+    EXPECT_TRUE(desk_->take({.clock_ms = clock_ms, .forwarded = std::vector(count, one)}));
+    clock_.advance(0s);
+    return received_.size() > before;
+  }
+
+  ManualScheduler clock_;
+  // When the point's clock read 0.
+  Time began_ = clock_.now();
+  Admission admission_{clock_};
+  std::shared_ptr<Desk> desk_ = std::make_shared<Desk>(
+      clock_, admission_, static_cast<Receiver&>(*this), static_cast<PointCircuit&>(*this),
+      std::make_shared<PointKey>(PointKey{{}, DhKey::generate(), HelloMemory(3)}));
+  std::vector<Introduction> received_;
+  std::size_t messages_ = 0;
+  Callback<ByteSpan> on_sent_;
+  std::size_t busy_lately_ = 0;
+  std::size_t busy_earlier_ = 0;
+};
+
+TEST_F(DeskTest, TheTimeForAJoinCountsFromThePoint) {
+  ASSERT_TRUE(forward(0s, 0s));
+  EXPECT_EQ(received_.back().deadline - clock_.now(), wire::kLongestJoin);
+  EXPECT_FALSE(received_.back().crowded());
+  ASSERT_TRUE(forward(2s, 1s));
+  EXPECT_NEAR(in_seconds(received_.back().deadline - clock_.now()),
+              in_seconds(wire::kLongestJoin - 3s), 0.1);
+  EXPECT_TRUE(received_.back().crowded());
+}
+
+// A known issue: the promise is expected to fail. If their joins are late, they are told busy.
+TEST_F(DeskTest, HellosThatTheNetworkHasBunchedCanPassForACrowd) {
+  ASSERT_TRUE(forward(0s, 0s));
+  ASSERT_TRUE(forward(0s, 2s, wire::kLeastCrowd));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(received_.back().crowded()), "crowded");
+}
+
+TEST_F(DeskTest, OneThatThePointMaySoonAnswerIsNotStarted) {
+  EXPECT_FALSE(forward(2s, 2s));
+  EXPECT_FALSE(forward(0s, 4s));
+  EXPECT_TRUE(forward(0s, 0s));
+}
+
+TEST_F(DeskTest, APointsClockThatDriftsOrJumpsDoesNoLastingHarm) {
+  for (const Duration error : {20s, -3600s, 3600s}) {
+    began_ += error;
+    clock_.advance(2h);
+    forward(0s, 0s);
+    began_ += error;
+    forward(0s, 0s);
+    clock_.advance(40s);
+    EXPECT_TRUE(forward(0s, 0s));
+  }
+}
+
+TEST_F(DeskTest, AJumpOfTheHostsOwnClockMakesNobodyBusy) {
+  for (const Duration jump : {1min, 10min, 360min}) {
+    clock_.stall(jump);
+    began_ += jump;
+    EXPECT_TRUE(forward(0s, 0s));
+    EXPECT_FALSE(received_.back().crowded());
+  }
+}
+
+struct TappedHop final : Hop {
+  void send(ByteSpan message) override { on_sent(message); }
+  Callback<ByteSpan> on_sent;
+};
+
+// With a real point, which has a clock of its own.
+TEST_F(DeskTest, ASmallJumpOfTheHostsOwnClockCostsOneTryAndMakesNobodyBusy) {
+  ManualScheduler point_clock;
+  Random random(1);
+  IntroCommons commons{point_clock, random};
+  auto circuit = std::make_unique<TappedHop>();
+  TappedHop& to_host = *circuit;
+  IntroQueue point(commons, std::move(circuit), Desk::kCalmCredit);
+  on_sent_ = [&](ByteSpan message) { to_host.on_message(message); };
+  to_host.on_sent = [&](ByteSpan message) {
+    EXPECT_TRUE(
+        desk_->take(std::get<wire::Introductions>(wire::decode<wire::ToHost>(message).value())));
+  };
+  wire::IntroReply last;
+  const auto visit = [&] {
+    auto visitor = std::make_unique<TappedHop>();
+    visitor->on_sent = [&](ByteSpan reply) {
+      last = wire::decode<wire::IntroReply>(reply).value();
+    };
+    point.introduce({}, std::move(visitor));
+    point_clock.advance(100ms);
+    clock_.advance(100ms);
+    return last;
+  };
+  for (const Duration jump : {4s, 20s, 29s}) {
+    clock_.stall(jump);
+    EXPECT_TRUE(std::holds_alternative<wire::IntroUnheard>(visit()));
+    EXPECT_TRUE(std::holds_alternative<wire::IntroAccepted>(visit()));
+    EXPECT_FALSE(received_.back().crowded());
+  }
+}
+
+TEST_F(DeskTest, ThoseTurnedAwayBeforeALullAreNoSignOfOverload) {
+  for (const Duration lull : {1s, 60s}) {
+    forward(0s, 0s);
+    clock_.advance(lull);
+    ASSERT_TRUE(desk_->take({.forwarded = std::vector<wire::Forwarded>(1), .turned_away = 7}));
+  }
+  EXPECT_EQ(busy_lately_, 7U);
+  EXPECT_EQ(busy_earlier_, 7U);
+}
+
+TEST_F(DeskTest, OnlyALoadedHostSpeaksUnaskedAndNotForLong) {
+  forward(0s, 0s);
+  clock_.advance(1min);
+  EXPECT_EQ(messages_, 1U);
+  for (int i = 0; i < 20; ++i) forward(0s, 0s, 8);
+  clock_.advance(wire::kHostSilence);
+  const std::size_t so_far = messages_;
+  clock_.advance(1s);
+  EXPECT_GT(messages_, so_far);
+  clock_.advance(1h);
+  EXPECT_LT(messages_, so_far + 8);
+}
+
+}  // namespace
+}  // namespace lh
