@@ -39,10 +39,10 @@ set(courier
 set_source_files_properties(simulation/host_couriers_test.cpp PROPERTIES
   COMPILE_DEFINITIONS LH_COURIER="${courier}" SKIP_PRECOMPILE_HEADERS ON)
 target_link_options(simulate_test PRIVATE -Wl,--wrap=${courier})
-# And found a network as release 0.4.0 did.
+# And found a network as an earlier release did.
 set(motion
-  _ZN2lh14default_motionERKNS_11RosterStateENSt6chrono10time_pointINS3_3_V212system_clockENS3_8durationIlSt5ratioILl1ELl1000EEEEEE)
-set_source_files_properties(simulation/voted_start_test.cpp PROPERTIES
+  _ZN2lh14default_motionERKNS_11RosterStateENS_12ParameterKeyENSt6chrono10time_pointINS4_3_V212system_clockENS4_8durationIlSt5ratioILl1ELl1000EEEEEE)
+set_source_files_properties(simulation/earlier_founders.cpp PROPERTIES
   COMPILE_DEFINITIONS LH_DEFAULT_MOTION="${motion}" SKIP_PRECOMPILE_HEADERS ON)
 target_link_options(simulate_test PRIVATE -Wl,--wrap=${motion})
 

@@ -8,6 +8,7 @@
 #include "feed/enrolment.h"
 #include "feed/follower.h"
 #include "roster/classes.h"
+#include "roster/parameters.h"
 #include "wire/codec.h"
 
 namespace lh {
@@ -251,8 +252,10 @@ std::vector<wire::Wish> Census::wishes(std::span<const wire::Motion> motions) {
   if (!doubts_itself()) wish_removals(wishes);
   std::vector<wire::Wish> first(motions.begin(), motions.end());
   keep_some(first, wire::kMostWishes / 2, view_.chain().head());
-  const auto start = default_motion(view_->state(), view_.now());
-  if (start && !any_sets(motions, start->key)) first.emplace_back(wire::Motion(*start));
+  for (const ParameterKey key : kDefaultStarts) {
+    const auto start = default_motion(view_->state(), key, view_.now());
+    if (start && !any_sets(motions, key)) first.emplace_back(wire::Motion(*start));
+  }
   // The missing would be founders, and an arc that is founded with k of them never recovers.
   if (!doubts_itself()) wish_rings(first);
   keep_some(wishes, wire::kMostWishes - first.size(), view_.chain().head());

@@ -363,14 +363,15 @@ WallTime earliest_switch(const RosterState& state) {
   return state.time + state.parameters.settling;
 }
 
-std::optional<wire::SetParameter> default_motion(const RosterState& state, WallTime now) {
-  if (voted_value(state, kStartOfFixes)) return std::nullopt;
-  if (!has_opened(state)) return wire::SetParameter{kStartOfFixes, kAtFounding};
+std::optional<wire::SetParameter> default_motion(const RosterState& state, ParameterKey start,
+                                                 WallTime now) {
+  if (voted_value(state, start)) return std::nullopt;
+  if (!has_opened(state)) return wire::SetParameter{start, kAtFounding};
   // A period's start, so that authorities whose clocks differ name the same time.
   const Calendar calendar(state.parameters);
   const Period period =
       calendar.period_at(now + state.parameters.settling + kPeriodsToUpgrade * calendar.length());
-  return wire::SetParameter{kStartOfFixes, value_from(calendar.start(period))};
+  return wire::SetParameter{start, value_from(calendar.start(period))};
 }
 
 bool has_enough_for_ring(const Roster& roster) {

@@ -25,9 +25,10 @@ bool may_have_been_carried(const RosterState& state, const wire::Motion& motion,
 // The earliest time that a motion can set or change. Every origin must have the entry first, or its
 // moment of switching would show when that came.
 WallTime earliest_switch(const RosterState& state);
-// What an authority votes for unasked: a start for kFixes1, since users' safety must not wait for a
-// vote that nobody calls. Nothing once a time has been set, even kNever.
-std::optional<wire::SetParameter> default_motion(const RosterState& state, WallTime now);
+// What an authority votes for unasked, for one of kDefaultStarts. Nothing once a time has been set,
+// even kNever.
+std::optional<wire::SetParameter> default_motion(const RosterState& state, ParameterKey start,
+                                                 WallTime now);
 // Whether a draw may begin: none is open, or the open one has failed to find its seed.
 bool may_draw(const RosterState& state);
 bool has_enough_for_ring(const Roster& roster);

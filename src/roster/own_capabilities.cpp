@@ -4,7 +4,9 @@
 namespace lh {
 
 std::vector<NamedCapability> own_capabilities() {
-  return {{Capability::kBase, "base"}, {Capability::kFixes1, "fixes1"}};
+  return {{Capability::kBase, "base"},
+          {Capability::kFixes1, "fixes1"},
+          {Capability::kSteady, "steady"}};
 }
 
 }  // namespace lh

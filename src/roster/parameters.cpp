@@ -56,7 +56,7 @@ std::string name_of(ParameterKey key) {
 }
 
 std::optional<std::uint64_t> unset_value(ParameterKey key) {
-  return key == kStartOfFixes ? std::optional(kNever) : std::nullopt;
+  return std::ranges::count(kDefaultStarts, key) > 0 ? std::optional(kNever) : std::nullopt;
 }
 
 std::string format_value(ParameterKey key, std::optional<std::uint64_t> value) {

@@ -17,6 +17,10 @@ constexpr ParameterKey key_for(ParameterKey kind, Capability capability) {
   return static_cast<ParameterKey>(static_cast<unsigned>(kind) + static_cast<unsigned>(capability));
 }
 inline constexpr ParameterKey kStartOfFixes = key_for(ParameterKey::kStart, Capability::kFixes1);
+inline constexpr ParameterKey kStartOfSteady = key_for(ParameterKey::kStart, Capability::kSteady);
+// Authorities vote for these unasked, since users' safety must not wait for a vote that nobody
+// calls.
+inline constexpr std::array kDefaultStarts{kStartOfFixes, kStartOfSteady};
 // Whether it is such a key, whose value is a time.
 bool is_scheduled(ParameterKey key);
 std::optional<Capability> required_by(ParameterKey key);
@@ -29,7 +33,7 @@ std::string format_time(WallTime time);
 std::vector<ParameterKey> known_keys();
 std::string name_of(ParameterKey key);
 // What `never` or `default` sets it to. Mostly that is no value, but authorities would fill in a
-// missing kStartOfFixes.
+// missing one of kDefaultStarts.
 std::optional<std::uint64_t> unset_value(ParameterKey key);
 // As 'authority vote set' takes it.
 std::string format_value(ParameterKey key, std::optional<std::uint64_t> value);

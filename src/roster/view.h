@@ -92,7 +92,9 @@ class RosterView {
   // A sentence that says to upgrade, if the authorities' signed word is that this release is too
   // old.
   std::optional<std::string> too_old() const;
-  // One that says by when, if it is going to be.
+  // One that says to wait, on a network so old that an origin of this release would stand out.
+  std::optional<std::string> too_new() const;
+  // One that says by when to upgrade, if this release is going to be too old.
   std::optional<std::string> upgrade_notice() const;
 
   // Why the node is unwell whatever its sources do: its release, a fork, or a clock in doubt.

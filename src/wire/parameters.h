@@ -11,6 +11,8 @@ enum class Capability : std::uint8_t {
   kBase = 0,
   // The fixes of 0.4.1 that show past a guard, or in an entry.
   kFixes1 = 1,
+  // All of 0.5.0 that does.
+  kSteady = 2,
 };
 inline constexpr std::uint8_t kMostCapabilities = 32;
 

@@ -80,38 +80,38 @@ TEST_F(VotedParameters, ATimeLeavesOriginsTimeToHearOfItAndIsThenFixed) {
   EXPECT_TRUE(has_started(roster().state(), kLater, earliest));
 }
 
-TEST_F(VotedParameters, ANewNetworkHasTheFixesFromItsFounding) {
-  grant(wire::Motion(default_motion(roster().state(), now_).value()));
-  EXPECT_TRUE(has_started(roster().state(), Capability::kFixes1, now_ - 24h));
-  EXPECT_FALSE(default_motion(roster().state(), now_));
+TEST_F(VotedParameters, ANewNetworkHasACapabilityFromItsFounding) {
+  grant(wire::Motion(default_motion(roster().state(), kStartOfSteady, now_).value()));
+  EXPECT_TRUE(has_started(roster().state(), Capability::kSteady, now_ - 24h));
+  EXPECT_FALSE(default_motion(roster().state(), kStartOfSteady, now_));
 }
 
-TEST_F(VotedParameters, AnOpenNetworkGetsThemInAWeekUnlessThatIsVotedDown) {
+TEST_F(VotedParameters, AnOpenNetworkGetsItInAWeekUnlessThatIsVotedDown) {
   RelayInfo founder = draw_relay(random_);
   founder.relay_class = RelayClass::kVisible;
   network_.extend(now_, {founder});
-  set(kStartOfFixes, kAtFounding);
-  grant(wire::Motion(default_motion(roster().state(), now_).value()));
-  EXPECT_FALSE(has_started(roster().state(), Capability::kFixes1, now_ + 163h));
-  EXPECT_TRUE(has_started(roster().state(), Capability::kFixes1, now_ + 169h));
-  set(kStartOfFixes, unset_value(kStartOfFixes));
-  EXPECT_FALSE(has_started(roster().state(), Capability::kFixes1, now_ + std::chrono::years(50)));
-  EXPECT_FALSE(default_motion(roster().state(), now_));
+  set(kStartOfSteady, kAtFounding);
+  grant(wire::Motion(default_motion(roster().state(), kStartOfSteady, now_).value()));
+  EXPECT_FALSE(has_started(roster().state(), Capability::kSteady, now_ + 163h));
+  EXPECT_TRUE(has_started(roster().state(), Capability::kSteady, now_ + 169h));
+  set(kStartOfSteady, unset_value(kStartOfSteady));
+  EXPECT_FALSE(has_started(roster().state(), Capability::kSteady, now_ + std::chrono::years(50)));
+  EXPECT_FALSE(default_motion(roster().state(), kStartOfSteady, now_));
 }
 
 TEST_F(VotedParameters, NeverOutlastsTheRostersMemoryOfMotions) {
-  set(kStartOfFixes, value_from(now_ + 1h));
-  set(kStartOfFixes, unset_value(kStartOfFixes));
+  set(kStartOfSteady, value_from(now_ + 1h));
+  set(kStartOfSteady, unset_value(kStartOfSteady));
   std::vector<wire::Change> later(kMostCarried);
   std::ranges::generate(later, [this] { return random_.draw<MotionId>(); });
   network_.extend(now_, later);
-  EXPECT_FALSE(default_motion(roster().state(), now_));
+  EXPECT_FALSE(default_motion(roster().state(), kStartOfSteady, now_));
 }
 
 TEST_F(VotedParameters, NeverCanBeVotedBeforeAnyTimeIsSet) {
-  set(kStartOfFixes, unset_value(kStartOfFixes));
-  EXPECT_FALSE(default_motion(roster().state(), now_));
-  EXPECT_EQ(format_value(kStartOfFixes, voted_value(roster().state(), kStartOfFixes)), "never");
+  set(kStartOfSteady, unset_value(kStartOfSteady));
+  EXPECT_FALSE(default_motion(roster().state(), kStartOfSteady, now_));
+  EXPECT_EQ(format_value(kStartOfSteady, voted_value(roster().state(), kStartOfSteady)), "never");
 }
 
 TEST_F(VotedParameters, ARelayThatIsTooOldStaysAGuardAndIsDrawnForNothing) {
