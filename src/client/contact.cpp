@@ -39,8 +39,7 @@ KeyWatch::Network directories_of(Visits& visits, const Visitor& visitor,
           .has_expired =
               [&visits](const Fetched& it) {
                 return !visits.unexpired(&it) || is_premature(it, visits.origin().roster());
-              },
-          .has_fixes = [&visits] { return visits.origin().roster().has_fixes(); }};
+              }};
 }
 
 }  // namespace
@@ -107,8 +106,7 @@ void Contact::remove(Call& call) {
   call.contact_ = nullptr;
   call.held_ = nullptr;
   if (first_ == &call) first_ = nullptr;
-  if (std::exchange(call.asking_, false))
-    std::ranges::find(asking_, &call, &Question::call)->call = nullptr;
+  if (std::exchange(call.asking_, false)) *std::ranges::find(asking_, &call) = nullptr;
   calls_.remove(&call);
   if (calls_.empty()) settle_soon();
 }
@@ -206,7 +204,6 @@ void Contact::resume() {
     return;
   }
   resuming_ = true;
-  leases_.clear();
   second_visit_.reset();
   retry_.stop();
   visit_ = revisit();
@@ -302,27 +299,21 @@ void Contact::serve(Call& call) {
   const bool trusted = !resuming_ && !shares_ && now() - heard_ < kTrustedFor;
   const Bytes request = trusted ? request_of(call) : Bytes();
   if (!request.empty()) return open(call, request);
-  if (has_others_) {
-    only_asking_ = only_asking_ || tunnel_->idle();
-    call.asking_ = true;
-    return ask(&call, port);
-  }
-  if (visits_.origin().roster().has_fixes()) return open(call, {});
-  const bool leased = !resuming_ && open_port_ == port && leases_.take(port, now());
-  if (reused() && leases_.count(now()) + asking_.size() < Leases::kMost) ask(nullptr, port);
-  leased ? confirm(call) : open(call, {});
+  has_others_ ? ask(call) : open(call, {});
 }
 
-void Contact::ask(Call* call, std::uint16_t port) {
-  asking_.push_back({call, {port, now()}});
-  tunnel_->ask(port, call != nullptr);
+void Contact::ask(Call& call) {
+  only_asking_ = only_asking_ || tunnel_->idle();
+  call.asking_ = true;
+  asking_.push_back(&call);
+  tunnel_->ask(call.destination_.port, true);
 }
 
 void Contact::answered(bool promised) {
   heard_ = now();
-  const auto [call, lease] = asking_.front();
+  Call* const call = asking_.front();
   asking_.pop_front();
-  if (call == nullptr) return promised ? leases_.add(lease) : leases_.clear();
+  if (call == nullptr) return;
   call->asking_ = false;
   if (!tunnel_->accepts_streams()) return strand(*call);
   if (!promised) return open(*call, request_of(*call));

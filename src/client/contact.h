@@ -2,7 +2,6 @@
 
 #include "client/call.h"
 #include "client/key_watch.h"
-#include "client/leases.h"
 #include "client/visits.h"
 
 namespace lh {
@@ -12,8 +11,7 @@ namespace lh {
 //
 // A call is confirmed only on the host's word: the greeting for one call, and Promise or Opened for
 // each of the others. One that waits can move to another session, unless a backend may have it. So
-// where a service has other instances, a call asks for a promise before it opens a stream. Where
-// it has none, see Leases.
+// where a service has other instances, a call asks for a promise before it opens a stream.
 class Contact {
  public:
   Contact(Visits& visits, const Visitor& visitor);
@@ -49,12 +47,6 @@ class Contact {
   void attach(Call& call, std::unique_ptr<Pipe> pipe, ByteSpan to_socket, ByteSpan already_read);
 
  private:
-  struct Question {
-    // Null if it was asked ahead, or its call has left.
-    Call* call = nullptr;
-    Leases::Lease lease;
-  };
-
   void met(Meeting& meeting);
   void open_promised(std::uint16_t port, ByteSpan sent);
   void note_instances(const Fetched& descriptor);
@@ -69,7 +61,7 @@ class Contact {
   void settle();
   void leave_superseded();
   void serve(Call& call);
-  void ask(Call* call, std::uint16_t port);
+  void ask(Call& call);
   void answered(bool promised);
   void open(Call& call, ByteSpan request);
   void opened(Call& call, OpenOutcome outcome);
@@ -97,11 +89,10 @@ class Contact {
   bool has_others_ = false;
   bool shares_ = false;
   std::list<Call*> calls_;
-  // One for each Ask that has had no answer, oldest first.
-  std::list<Question> asking_;
+  // One for each Ask that has had no answer, oldest first. Null if its call has left.
+  std::list<Call*> asking_;
   // Those are all that the host has yet to acknowledge, and there is no stream.
   bool only_asking_ = false;
-  Leases leases_;
   // Until the visit ends.
   Call* first_ = nullptr;
   std::shared_ptr<EarlyData> early_;

@@ -13,25 +13,17 @@ constexpr Duration kSpread = 30s;
 // Between questions that get no answer.
 constexpr Duration kFirstPause = 500ms;
 constexpr Duration kLongestPause = 30s;
-// How long 0.4.0 waits for the directories.
-constexpr Duration kLeastPatience = 3s;
-constexpr double kRoundTripsOfPatience = 12;
 
 }  // namespace
 
 KeyWatch::KeyWatch(Scheduler& scheduler, Random& random, Network network)
-    : scheduler_(scheduler),
-      random_(random),
-      network_(std::move(network)),
-      next_(scheduler),
-      patience_(scheduler) {}
+    : scheduler_(scheduler), random_(random), network_(std::move(network)), next_(scheduler) {}
 
 void KeyWatch::follow(const Fetched& descriptor, std::optional<InstanceId> instance) {
   instance_ = instance;
   if (!has_keys_of(descriptor)) {
     port_.reset();
     next_.stop();
-    patience_.stop();
     confirmed_at_.reset();
     failures_ = 0;
   }
@@ -45,12 +37,11 @@ void KeyWatch::consider(const Fetched& found) {
 }
 
 bool KeyWatch::confirmed() const {
-  if (!descriptor_) return !network_.has_fixes();
   return !superseded_ && confirmed_at_ && scheduler_.now() < *confirmed_at_ + kLife;
 }
 
 bool KeyWatch::confirms(const std::optional<Fetched>& descriptor) const {
-  return confirmed() && (!network_.has_fixes() || (descriptor && has_keys_of(*descriptor)));
+  return confirmed() && descriptor && has_keys_of(*descriptor);
 }
 
 void KeyWatch::wake() {
@@ -67,9 +58,6 @@ void KeyWatch::begin() {
   next_.stop();
   asked_at_ = scheduler_.now();
   ask(network_.has_expired(*descriptor_) ? std::nullopt : std::optional(descriptor_->period));
-  if (network_.has_fixes()) return;
-  patience_.start(std::max(kLeastPatience, port_->patience(kRoundTripsOfPatience)),
-                  [this] { renew(); });
 }
 
 void KeyWatch::ask(std::optional<Period> period) {
@@ -83,13 +71,12 @@ void KeyWatch::ask(std::optional<Period> period) {
   };
   port_->await_turn([this, period, take_hint] {
     // A first lookup only stands in for the visit's own, which the meeting has cut short.
-    const bool quorum = confirmed_at_ || failures_ > 0 || !network_.has_fixes();
+    const bool quorum = confirmed_at_ || failures_ > 0;
     port_->look_up(quorum, take_hint, std::bind_front(&KeyWatch::answered, this, period));
   });
 }
 
 void KeyWatch::answered(std::optional<Period> period, LookupResult::Outcome outcome) {
-  if (!network_.has_fixes() && outcome != LookupResult::Outcome::kFound) return rest();
   const bool absent = outcome == LookupResult::Outcome::kNotFound;
   // A quorum that has nothing for the period has no later keys for it.
   if (period && absent) renew();
@@ -105,7 +92,6 @@ void KeyWatch::answered(std::optional<Period> period, LookupResult::Outcome outc
 
 void KeyWatch::rest() {
   port_.reset();
-  if (!network_.has_fixes()) renew();
   confirmed_at_ >= asked_at_ ? wake() : retry();
 }
 
@@ -128,7 +114,6 @@ bool KeyWatch::lists_instance(const Fetched& descriptor) const {
 }
 
 void KeyWatch::renew() {
-  patience_.stop();
   failures_ = 0;
   confirmed_at_ = std::max(confirmed_at_, std::optional(asked_at_));
   on_change();
@@ -138,7 +123,6 @@ void KeyWatch::end() {
   superseded_ = true;
   port_.reset();
   next_.stop();
-  patience_.stop();
   on_change();
 }
 

@@ -11,7 +11,6 @@ namespace lh {
 // has, and goes on to a later one only if that lists the session's instance.
 //
 // Silence confirms nothing, and ends nothing: new connections then wait, and open streams go on.
-// Until kFixes1 has started it counts as a yes, as in 0.4.0.
 class KeyWatch {
  public:
   // The directories' word holds for this long from when they were asked.
@@ -22,7 +21,6 @@ class KeyWatch {
     std::function<std::unique_ptr<VisitPort>(std::optional<Period>)> port;
     std::function<Period()> present;
     std::function<bool(const Fetched&)> has_expired;
-    std::function<bool()> has_fixes = [] { return true; };
   };
 
   KeyWatch(Scheduler& scheduler, Random& random, Network network);
@@ -74,7 +72,6 @@ class KeyWatch {
   std::unique_ptr<VisitPort> port_;
   std::optional<Fetched> shown_;
   Timer next_;
-  Timer patience_;
 };
 
 }  // namespace lh

@@ -52,8 +52,6 @@ struct Evidence {
   std::optional<Time> queued;
   // This release cannot use the network.
   bool too_old = false;
-  // See RosterView::has_fixes. Points and hosts see how long a visit lasts.
-  bool has_fixes = true;
   // An instance has refused the key or the session, or has restarted. Another may yet serve.
   std::optional<Fault> refusal;
   // The visit is for one instance, and a descriptor has listed another.
@@ -102,7 +100,7 @@ struct Evidence {
   bool deserted() const;
   // Whether a point has shown that it has a circuit from the host, even a silent one.
   bool registered() const;
-  bool may_have_paused() const { return has_fixes && any_said(Setback::kSilent); }
+  bool may_have_paused() const { return any_said(Setback::kSilent); }
   // Whether the host counts as having left every point.
   bool has_left_all(Time now) const;
 };

@@ -128,7 +128,7 @@ void Visit::meet(Meeting& meeting, const InstanceId& instance) {
 
 void Visit::look_up(bool quorum) {
   looking_ = true;
-  awaits_second_ = !quorum && port_->has_fixes();
+  awaits_second_ = !quorum;
   port_->look_up(quorum, std::bind_front(&Visit::take_hint, this),
                  [this, began = scheduler_.now(), first = !descriptor_](Outcome outcome) {
                    evidence_.last_lookup = {outcome, began};

@@ -24,11 +24,10 @@ const Evidence& Visit::evidence() {
   evidence_.overloaded = port_->overloaded();
   evidence_.was_overloaded |= evidence_.overloaded && !evidence_.queued;
   evidence_.patience = std::max(evidence_.patience, port_->measured_patience(kToPoint));
-  evidence_.has_fixes = port_->has_fixes();
   evidence_.held = ride_timer_.running() || std::ranges::any_of(tries_, &Try::reached_point);
   const auto awaited = [](const Try& it) { return it.reached_point && it.expiry.running(); };
-  evidence_.resume_held = evidence_.has_fixes && aim_.only && std::ranges::any_of(tries_, awaited);
-  evidence_.request_sent = evidence_.has_fixes && port_->has_sent_request();
+  evidence_.resume_held = aim_.only && std::ranges::any_of(tries_, awaited);
+  evidence_.request_sent = port_->has_sent_request();
   evidence_.spent = progress_.attempts >= kMostAttempts && tries_.empty();
   return evidence_;
 }

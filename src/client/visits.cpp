@@ -83,7 +83,6 @@ class Visits::Port final : public VisitPort {
   bool may_hedge() override { return visits_.origin_.may_hedge(colour()); }
   bool strained() override { return visits_.origin_.strained(colour()); }
   bool overloaded() override { return visits_.origin_.overloaded(colour()); }
-  bool has_fixes() override { return visits_.origin_.roster().has_fixes(); }
   bool has_left(const NodeId& relay) override {
     const RelayInfo* listed = visits_.origin_.settled().find(relay);
     const WallTime long_ago = visits_.origin_.roster().now() -
@@ -301,7 +300,7 @@ std::unique_ptr<Lookup> Visits::look_up(Lookup::Request request, Origin::StemSou
   auto courier = passenger ? std::make_unique<StemCourier>(origin_, colour, std::move(stems),
                                                            std::move(passenger))
                            : origin_.courier(colour, std::move(stems));
-  if (request.purpose == Lookup::Purpose::kFetch && origin_.roster().has_fixes()) courier->insist();
+  if (request.purpose == Lookup::Purpose::kFetch) courier->insist();
   RosterRings rings = rings_behind(origin_, colour, request.purpose);
   return std::make_unique<Lookup>(origin_.loop(), origin_.random(), std::move(rings),
                                   std::move(courier), std::move(request));

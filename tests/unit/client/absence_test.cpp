@@ -33,13 +33,6 @@ TEST_F(PausedHost, IsBusyIfThatLasts) {
   EXPECT_LT(took, 17s);
 }
 
-TEST_F(PausedHost, IsGivenUpAsByTheLastReleaseUntilTheVotedStart) {
-  has_fixes = false;
-  run();
-  EXPECT_EQ(fault(), Fault::kTimeout);
-  EXPECT_EQ(took, kErrorAfter);
-}
-
 // A known issue: the promise is expected to fail.
 TEST_F(PausedHost, CanFailAVisitIfItsCircuitsBreak) {
   short_leases = false;

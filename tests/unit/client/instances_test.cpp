@@ -180,19 +180,16 @@ TEST(Instances, ASessionResumesOnlyAtItsOwnThoughThatIsNoLongerListed) {
 }
 
 TEST(Instances, AResumeAwaitsTheJoinOfABusyOneThoughItsCallsAreToldBusy) {
-  for (const bool has_fixes : {true, false}) {
-    Hosts hosts({kPrimary}, {Fate::kBusy});
-    hosts.has_fixes = has_fixes;
-    hosts.aim.only = id_of(1);
-    hosts.cached = hosts.published;
-    hosts.after(6s, [&] { hosts.fate = [](int, int) { return Fate::kStalls; }; });
-    const Time began = hosts.scheduler.now();
-    hosts.run(kErrorAfter);
-    EXPECT_EQ(hosts.endings, has_fixes ? 0 : 1);
-    const auto told = has_fixes ? hosts.visit->failure_of_call(began) : hosts.failure;
-    ASSERT_TRUE(told);
-    EXPECT_EQ(told->fault, Fault::kBusy);
-  }
+  Hosts hosts({kPrimary}, {Fate::kBusy});
+  hosts.aim.only = id_of(1);
+  hosts.cached = hosts.published;
+  hosts.after(6s, [&] { hosts.fate = [](int, int) { return Fate::kStalls; }; });
+  const Time began = hosts.scheduler.now();
+  hosts.run(kErrorAfter);
+  EXPECT_EQ(hosts.endings, 0);
+  const auto told = hosts.visit->failure_of_call(began);
+  ASSERT_TRUE(told);
+  EXPECT_EQ(told->fault, Fault::kBusy);
 }
 
 TEST(Instances, TheLossOfASessionsOwnIsOfflineOnlyIfNoOtherIsListed) {

@@ -42,13 +42,11 @@ struct KeyWatchTest : testing::Test {
   Period present{1};
   Period oldest{1};
   bool in_use = true;
-  bool has_fixes = true;
   KeyWatch watch{network.scheduler,
                  network.random,
                  {.port = std::bind_front(&KeyWatchTest::port, this),
                   .present = [this] { return present; },
-                  .has_expired = [this](const Fetched& it) { return it.period < oldest; },
-                  .has_fixes = [this] { return has_fixes; }}};
+                  .has_expired = [this](const Fetched& it) { return it.period < oldest; }}};
 };
 
 TEST_F(KeyWatchTest, ASessionInUseNeverWaitsAndAsksEveryMinuteOrSo) {
@@ -133,17 +131,6 @@ TEST_F(KeyWatchTest, ItsWordIsOnlyForTheKeysThatItAskedAbout) {
 
 TEST_F(KeyWatchTest, ARideThatHasBroughtNoDescriptorIsNotConfirmed) {
   EXPECT_FALSE(watch.confirms(std::nullopt));
-}
-
-TEST_F(KeyWatchTest, KeysThatRunOutEndItOnlyFromTheVotedStart) {
-  has_fixes = false;
-  oldest = present = Period{2};
-  run(10min);
-  EXPECT_TRUE(watch.confirmed());
-  EXPECT_LE(network.lookups, 10);
-  has_fixes = true;
-  run(KeyWatch::kLife);
-  EXPECT_TRUE(watch.superseded());
 }
 
 TEST_F(KeyWatchTest, AQuorumThatHasNothingEndsItOnceItsDescriptorHasExpired) {

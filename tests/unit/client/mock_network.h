@@ -85,7 +85,6 @@ class MockNetwork {
   // When something is.
   LookupResult::Outcome presence = LookupResult::Outcome::kFound;
   bool ready = true;
-  bool has_fixes = true;
   bool request_sent = false;
   bool overloaded = false;
   bool strained = false;
@@ -194,7 +193,6 @@ class MockNetwork {
     Duration patience(double round_trips) override {
       return scaled(kLink, network_.slack * round_trips);
     }
-    bool has_fixes() override { return network_.has_fixes; }
     bool has_sent_request() override { return network_.request_sent; }
     bool overloaded() override { return network_.overloaded; }
     bool strained() override { return network_.strained; }
