@@ -114,16 +114,14 @@ class Tenure {
       : loan_(std::move(loan)),
         pages_(metrics_pages(daemon, control)),
         metrics_name_(metrics_address ? metrics_address->to_string() : ""),
-        predecessors_(daemon.loop(), host, daemon.state(), std::move(loan_.older)),
+        predecessors_(daemon.loop(), host, daemon.state()),
         lender_(daemon, host,
                 {.terms = [&, this]() -> Json {
-                   Json terms{{"services", standing_of(host)},
-                              {"added", control.bequest()},
-                              {"host-id", to_hex(host.id().bytes)},
-                              {"metrics", metrics_name_},
-                              {"take-over", given.takes_over}};
-                   if (const auto& older = predecessors_.older()) older->name_in(terms);
-                   return terms;
+                   return {{"services", standing_of(host)},
+                           {"added", control.bequest()},
+                           {"host-id", to_hex(host.id().bytes)},
+                           {"metrics", metrics_name_},
+                           {"take-over", given.takes_over}};
                  },
                  .metrics = [this] { return metrics_ ? metrics_->descriptor() : -1; },
                  .needs_restart = [&] { return arguments.needs_restart(Reloadable::options()); },
@@ -132,13 +130,12 @@ class Tenure {
       predecessors_.give_place();
       if (metrics_) metrics_->stop_accepting();
     };
-    lender_.on_news = std::bind_front(&Predecessors::pass_on, &predecessors_);
     lender_.on_superseded = std::bind_front(&HostControl::end_superseded, &control);
     if (loan_.terms.value("metrics", "") != metrics_name_) loan_.metrics = FileDescriptor();
     if (metrics_address && !loan_.metrics)
       metrics_.emplace(daemon.loop(), *metrics_address, pages_);
     if (!loan_.lender) {
-      predecessors_.note_lender_left();
+      predecessors_.take_place();
       return;
     }
     control.inherit(loan_.terms.at("added"));
@@ -152,11 +149,8 @@ class Tenure {
     };
     replacement_->on_dismissed = [this] { predecessors_.take_place(); };
     replacement_->on_lender_left = [&daemon, this] {
-      predecessors_.note_lender_left();
+      predecessors_.take_place();
       daemon.say_ready();
-    };
-    replacement_->on_last_status = [this](const Json& status) {
-      if (auto& older = predecessors_.older()) older->note_last_status(status);
     };
     replacement_->on_failed = [&](const std::string& why) {
       tell_starter(why);
@@ -202,7 +196,7 @@ int serve(const Arguments& arguments) try {
   const bool keeps_place = loan.lender && (!given.takes_over || loan.terms.at("take-over") == true);
   for (ServiceConfig& service : options.services) service.replaces = keeps_place;
   // The folder's own may have changed since the running host started, as by a chmod.
-  if (loan.terms.contains("host-id"))
+  if (loan.lender)
     options.id =
         read_secret({.value = loan.terms["host-id"].get<std::string>(), .origin = "host-id"});
   options.on_trial = static_cast<bool>(loan.lender);

@@ -101,7 +101,6 @@ void Lender::answer_successors(const Reply& borrower) {
                             throw UsageError("no process has taken this host's place");
                           // That request comes by another connection, and may be unread yet.
                           leave(borrower);
-                          on_news(news);
                           act(news);
                           // Nobody else would wake it.
                           if (news.at("command") == "sleep") {

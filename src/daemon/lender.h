@@ -25,8 +25,6 @@ class Lender {
 
   // Another process has taken its place, and it is about to drain.
   Callback<> on_replaced;
-  // After that: any request from a later process, but for its questions.
-  Callback<const Json&> on_news;
   // A later process has given that service other keys, made it private or removed it.
   Callback<const std::string&> on_superseded;
   // A later process has been told "sleep", "wake" or "network-changed".

@@ -3,8 +3,6 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
-#include <nlohmann/json.hpp>
-
 #include "base/log.h"
 
 namespace lh {
@@ -28,15 +26,11 @@ Json access_to(Host& host, const std::string& name) {
 }
 
 bool supersedes(const Json& later, const Json& earlier) {
-  // 0.4.0 does not name its keys.
-  const char* keys = earlier.contains("keys") ? "keys" : "generation";
-  return earlier.value(keys, later.at(keys)) != later.at(keys) ||
+  return earlier.at("keys") != later.at("keys") ||
          (later.at("private") == true && earlier.at("private") != true);
 }
 
-Predecessors::Predecessors(Loop& loop, Host& host, const Path& state,
-                           std::optional<OlderLender> older)
-    : loop_(loop), host_(host), older_(std::move(older)) {
+Predecessors::Predecessors(Loop& loop, Host& host, const Path& state) : loop_(loop), host_(host) {
   for (const Path& socket : std::filesystem::directory_iterator(state)) {
     const std::string name = socket.filename();
     if (!name.starts_with(kPrefix) || !name.ends_with(kSuffix)) continue;
@@ -77,12 +71,6 @@ void Predecessors::take_place() {
   flush();
 }
 
-void Predecessors::note_lender_left() {
-  lender_left_ = true;
-  take_place();
-  flush();
-}
-
 // The other compares, so that one that is frozen finds the news waiting when it wakes.
 void Predecessors::tell_access(const std::string& name) {
   Json news = access_to(host_, name);
@@ -96,11 +84,6 @@ void Predecessors::tell(const Json& news) {
     process.unsent.push_back(news);
     process.heeds_by = Time::max();
   }
-  pass_on(news);
-}
-
-void Predecessors::pass_on(const Json& news) {
-  if (older_) for_older_.push_back(news);
   flush();
 }
 
@@ -110,8 +93,6 @@ void Predecessors::flush() {
     for (const Json& news : std::exchange(process.unsent, {})) process.link->send(news);
   }
   review_debt();
-  if (!lender_left_ || !older_) return;
-  for (const Json& news : std::exchange(for_older_, {})) older_->take(news);
 }
 
 void Predecessors::review_debt() {

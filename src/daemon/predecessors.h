@@ -1,9 +1,9 @@
 #pragma once
 
 #include <list>
+#include <nlohmann/json.hpp>
 
 #include "daemon/lender_link.h"
-#include "daemon/older_lender.h"
 #include "service/host.h"
 
 // A host's dealings with the replaced processes that still drain. See docs/protocol/replace.md.
@@ -23,20 +23,14 @@ bool supersedes(const Json& later, const Json& earlier);
 // It finds them in the state folder, so none is lost when a process between them ends or crashes.
 class Predecessors {
  public:
-  Predecessors(Loop& loop, Host& host, const Path& state, std::optional<OlderLender> older);
+  Predecessors(Loop& loop, Host& host, const Path& state);
 
   // This host has the folder for good. From now on they hear of the access to each of its services.
   void take_place();
-  // Before that, a signal to one of 0.4.0 would tell a service manager that the service is
-  // stopping.
-  void note_lender_left();
   // Its successor tells them itself, and what ends a service here may leave it standing there.
   void give_place() { replaced_ = true; }
   // It waits for `take_place`.
   void tell(const Json& news);
-  // A successor's news, for a process of 0.4.0, of which that successor may not know.
-  void pass_on(const Json& news);
-  std::optional<OlderLender>& older() { return older_; }
 
  private:
   struct Contact {
@@ -58,9 +52,6 @@ class Predecessors {
   Loop& loop_;
   Host& host_;
   std::list<Contact> processes_;
-  std::optional<OlderLender> older_;
-  std::vector<Json> for_older_;
-  bool lender_left_ = false;
   bool in_place_ = false;
   bool replaced_ = false;
   Timer next_question_{loop_};

@@ -36,10 +36,8 @@ std::optional<std::string> defect(const Json& before, const Json& now) {
   Json doubtful = now["ailing"];
   doubtful.update(now["unjudged"]);
   for (const auto& [port, ailment] : doubtful.items()) {
-    // 0.4.0 does not say which port is unwell.
-    const bool was_so =
-        before.contains("ailing") ? before["ailing"].contains(port) : before.contains("unwell");
-    if (!was_so) return fmt::format("the backend of port {} {}", port, ailment.get<std::string>());
+    if (!before["ailing"].contains(port))
+      return fmt::format("the backend of port {} {}", port, ailment.get<std::string>());
   }
   return std::nullopt;
 }
@@ -62,12 +60,13 @@ Loan borrow_folder(const Path& state, std::size_t services) {
     std::vector<FileDescriptor> enclosed = question.take_enclosed();
     const std::string error = answer.value("error", "");
     if (error.empty() && enclosed.size() == 2 && enclosed[0]) {
+      // Such a process could not be told of a revocation.
+      if (!answer.contains("host-id") || answer.contains("older"))
+        throw Error("a host from before release 0.4.1 still runs there; stop it, and then start");
       const auto count = static_cast<int>(services + answer.at("added").size());
       watchdog->feed(kLongestStart + kStartForEach * count);
-      Loan loan{FolderLock(std::move(enclosed[0])), question.take_connection(),
-                std::move(enclosed[1]), std::move(answer), std::move(watchdog)};
-      loan.older = OlderLender::find(state, loan.lender.get(), loan.terms);
-      return loan;
+      return {FolderLock(std::move(enclosed[0])), question.take_connection(),
+              std::move(enclosed[1]), std::move(answer), std::move(watchdog)};
     }
     const std::string why = answer.value("message", "it lent no lock");
     const bool passing = error == "not_running" || error == kBeingReplaced || question.was_cut();
@@ -101,7 +100,6 @@ Replacement::Replacement(SystemLoop& loop, Host& host, Loan& loan)
     : loop_(loop),
       host_(host),
       lender_(loop.adopt(loan.lender.release())),
-      lender_is_older_(!loan.terms.contains("host-id")),
       watchdog_(std::move(loan.watchdog)) {
   for (const Json& service : loan.terms.at("services"))
     before_.emplace(service.at("address"), service);
@@ -114,12 +112,12 @@ Replacement::Replacement(SystemLoop& loop, Host& host, Loan& loan)
     if (before == before_.end()) continue;
     const Json& was = before->second;
     try {
-      check_generation(name, was.value("generation", 0U), now["generation"]);
+      check_generation(name, was.at("generation"), now["generation"]);
     } catch (const UsageError& error) {
       throw Error(error.what());
     }
-    if (was.contains("run")) lender_runs_[name] = was["run"];
-    own.sessions().take_word(was.value("passed", std::vector<std::string>()));
+    lender_runs_[name] = was.at("run");
+    own.sessions().take_word(was.at("passed").get<std::vector<std::string>>());
     // Its descriptor would shut the lender or its visitors out, or let strangers in.
     if (supersedes(now, was) || was.at("private") != now["private"] ||
         was.contains("any_key") != now.contains("any_key")) {
@@ -128,7 +126,6 @@ Replacement::Replacement(SystemLoop& loop, Host& host, Loan& loan)
   }
   lender_.on_answer = [this](const Json& answer) {
     if (answer.contains("leaving")) note_lender_left();
-    if (answer.contains("services")) on_last_status(answer);
   };
   lender_.on_ended = [this] { note_lender_left(); };
   next_look_.start(0s, [this] { look(); });
@@ -163,7 +160,6 @@ void Replacement::look() {
   }
   if (!watchdog_ && (behind == 0 || began >= deadline_)) {
     lender_.send({{"command", "leave"}});
-    if (lender_is_older_) lender_.send({{"command", "status"}});
     return on_dismissed();
   }
   if (behind == 0) {

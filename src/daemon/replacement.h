@@ -3,7 +3,6 @@
 #include <nlohmann/json.hpp>
 
 #include "daemon/lender_link.h"
-#include "daemon/older_lender.h"
 #include "linux/state_folder.h"
 #include "linux/system_loop.h"
 #include "linux/watchdog.h"
@@ -27,7 +26,6 @@ struct Loan {
   // Its answer to `replace`.
   Json terms = Json::object();
   std::unique_ptr<Watchdog> watchdog{};
-  std::optional<OlderLender> older{};
 };
 
 // Locks the folder, or borrows it from the host that has. If that is being replaced already, this
@@ -55,8 +53,6 @@ class Replacement {
   Callback<> on_dismissed;
   // After the first: the lender has heard of it, or has died. A frozen one may never do either.
   Callback<> on_lender_left;
-  // After that, from a lender of 0.4.0.
-  Callback<const Json&> on_last_status;
 
  private:
   void tick();
@@ -68,7 +64,6 @@ class Replacement {
   SystemLoop& loop_;
   Host& host_;
   LenderLink lender_;
-  const bool lender_is_older_;
   bool lender_left_ = false;
   // Null once this host has taken the lender's place.
   std::unique_ptr<Watchdog> watchdog_;

@@ -121,8 +121,7 @@ void SiblingCheck::review(bool by_word) {
                          .urgent = kind_ == Kind::kUrgent,
                          .strained = origin_.strained(colour_),
                          .patience = patience()};
-  if (membership_.is_newcomer() && id_.host != membership_.self().id.host &&
-      origin_.roster().has_fixes())
+  if (membership_.is_newcomer() && id_.host != membership_.self().id.host)
     evidence.patience = std::max(evidence.patience, kNewcomersPatience);
   for (const Try& at : tries_) {
     if (at.knocker && at.knocker->has_reached_point()) note_point_reached();
@@ -144,7 +143,7 @@ void SiblingCheck::review(bool by_word) {
   };
   // Points that do not answer say nothing of their host.
   if (!busy && 2 * std::ranges::count_if(tries_, is_unreached) > std::ssize(tries_) &&
-      nothing_waits_for(membership_, id_) && origin_.roster().has_fixes())
+      nothing_waits_for(membership_, id_))
     due = std::max(due, kLongestCheck);
   const Time now = origin_.loop().now();
   if (on_stalled && now >= began_ + 2 * evidence.patience) std::exchange(on_stalled, nullptr)();

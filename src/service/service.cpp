@@ -125,8 +125,7 @@ bool Service::has_descriptor() const {
 // Its visitors would take it for one whose keys have run out, if no later period listed it. One
 // that was replaced does not know who may read the descriptor now.
 bool Service::drains_alone() const {
-  return stopping_ && !shut_ && sessions_.has_streams() && membership_.is_last() &&
-         origin_.roster().has_fixes() && !loops().lent;
+  return stopping_ && !shut_ && sessions_.has_streams() && membership_.is_last() && !loops().lent;
 }
 
 Publisher::Options Service::publishing() {

@@ -3,7 +3,6 @@
 import os
 import select
 import shutil
-import signal
 import socket
 import subprocess
 import sys
@@ -345,78 +344,31 @@ def test_a_replaced_process_sleeps_and_wakes_with_its_successor(lab, network, cl
     assert club.first.wait() == 0
 
 
-# Lends its folder as 0.4.0 does, for one service that admits any key, and then drains for ever.
+# Lends its folder as 0.4.0 does, and ends when the borrower hangs up.
 OLDER_LENDER = """
-import fcntl, json, os, signal, socket, sys
+import fcntl, json, os, socket, sys
 os.chdir(sys.argv[1])
 lock = os.open(".", os.O_RDONLY)
 fcntl.flock(lock, fcntl.LOCK_EX)
-service = {"address": sys.argv[2], "private": False, "any_key": True, "settled": True}
 control = socket.create_server("control.sock", family=socket.AF_UNIX)
 print(flush=True)
-def answer(asker, **fields):
-    asker.sendall(json.dumps(fields).encode() + b"\\n")
-def asked(asker, command):
-    assert json.loads(asker.makefile("rb", 0).readline())["command"] == command
-    return asker
-borrower = asked(control.accept()[0], "replace")
+borrower = control.accept()[0]
+assert json.loads(borrower.makefile("rb", 0).readline())["command"] == "replace"
 socket.send_fds(borrower, [bytes(1)], [lock])
-borrower.sendall(bytes(1))
-answer(borrower, services=[service], added=[], metrics="", **{"take-over": False})
-answer(asked(control.accept()[0], "status"), services=[service | {"generation": 0, "sessions": 0}])
-answer(asked(borrower, "leave"), leaving=True)
-late = int(sys.argv[3] == "removal")
-answer(asked(borrower, "status"), services=[service | {"sessions": late}], joining=0)
-os.close(lock)
-print(flush=True)
-signal.pause()
+terms = {"services": [], "added": [], "metrics": "", "take-over": False}
+borrower.sendall(bytes(1) + json.dumps(terms).encode() + b"\\n")
+assert borrower.recv(1) == b""
 """
 
 
-def replace_older(lab, club, change):
-    """A stand-in for a host of 0.4.0, and the process that has replaced it."""
-    club.stream.close()
-    club.first.stop()
-    words = [sys.executable, "-c", OLDER_LENDER, club.first.state, club.address, change]
+def test_a_process_that_would_take_no_news_is_not_replaced(lab, network):
+    state = lab.folder("state")
+    words = [sys.executable, "-c", OLDER_LENDER, state]
     older = lab.enter_context(running(*words, stdout=subprocess.PIPE))
     older.stdout.readline()
-    second = club.site.replace(club.first, "a", *club.flags)
-    older.stdout.readline()
-    return older, second
-
-
-@pytest.mark.parametrize("change", ["private", "keys", "removal"])
-def test_a_process_that_takes_no_news_is_stopped_for_a_change(lab, network, client, change):
-    club = Club(lab, network, client)
-    older, second = replace_older(lab, club, change)
-    club.replace()
-    # A removal has to end only a session, and in the last case one began during the replacement.
-    if change != "removal":
-        club.config.write_text("")
-        run("reload", "--state", club.host.state)
-        club.admit("any-key")
-        run("reload", "--state", club.host.state)
-    assert second.wait() == 0 and older.poll() is None
-    if change == "removal":
-        club.config.write_text("")
-    elif change == "keys":
-        run("service", "retire", "club", "--state", club.host.state)
-    else:
-        club.admit("private")
-    run("reload", "--state", club.host.state)
-    assert -older.wait(PATIENCE) in (signal.SIGTERM, signal.SIGINT)
-
-
-def test_it_is_stopped_too_if_only_a_replaced_process_knows_of_it(lab, network, client):
-    club = Club(lab, network, client)
-    older, second = replace_older(lab, club, "private")
-    assert echoes(lab.enter_context(client.connect(club.address, 7, "other")))
-    third = club.replace()
-    has_left(second)
-    third.kill()
-    club.admit("private")
-    club.replace()
-    assert -older.wait(PATIENCE) in (signal.SIGTERM, signal.SIGINT)
+    flags = ["--network", network.file, "--state", state, "--port", "80=127.0.0.1:1", "--replace"]
+    assert "before release 0.4.1" in run("serve", *flags, status=1).stderr
+    assert older.wait(PATIENCE) == 0
 
 
 @pytest.mark.parametrize("keys", ["earlier", "for later"])
