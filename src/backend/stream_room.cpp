@@ -10,7 +10,6 @@ constexpr Duration kReservedFor = 10s;
 constexpr std::size_t kMostReserved = 65536;
 constexpr std::size_t kStreamsForEachKept = 8;
 constexpr std::size_t kFilesForEachKept = 10;
-constexpr std::size_t kLeastAmple = 512;
 
 }  // namespace
 
@@ -35,10 +34,6 @@ bool StreamRoom::Part::has_more_than(std::size_t kept) const {
 
 bool StreamRoom::Part::any_to_spare() const {
   return has_more_than(room_.loop_.open_file_limit() / kFilesForEachKept);
-}
-
-bool StreamRoom::Part::is_ample() const {
-  return left() > std::max(kLeastAmple, room_.loop_.open_file_limit() / 2);
 }
 
 OpenFiles::Lease StreamRoom::Part::take(bool due) {

@@ -26,8 +26,6 @@ class StreamRoom {
     // Beyond the last tenth of the files. Those are only for each session's first stream, so that a
     // few sessions cannot take them all.
     bool any_to_spare() const;
-    // Enough to keep some for streams that may never come, at no cost to those that do.
-    bool is_ample() const;
     // Null unless there is any to spare, or any left for one that is `due` a file.
     OpenFiles::Lease take(bool due);
     // Visitors who never speak can so hold no more than half of the room, and only for seconds.

@@ -80,7 +80,6 @@ Host::Host(Loop& loop, const Options& options)
       reminder_(loop),
       pulse_(loop) {
   loop_commons()->add_loop(id());
-  commons_.sessions.has_fixes = [this] { return origin_.roster().has_fixes(); };
   origin_.on_guard_timed = [this](Colour colour, Duration elapsed) {
     upkeep_.at(static_cast<std::size_t>(colour)).admission.reached_guard(elapsed);
   };

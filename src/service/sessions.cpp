@@ -206,8 +206,7 @@ HostTunnel* Sessions::begin(const Promise& promise) {
   };
   session.tunnel->promise = [this, &session](const wire::frame::Ask& ask) {
     // One that is asked for ahead would confirm a later connection on stale word.
-    const bool leases = !commons_.has_fixes() && room_.is_ample();
-    return (ask.awaited || leases) && promise_stream(session, ask.port);
+    return ask.awaited && promise_stream(session, ask.port);
   };
   session.tunnel->on_idle = [this, &session] { move(session, &idle_); };
   session.tunnel->on_ended = [this, &session] { remove(session.tunnel->ticket().id); };

@@ -21,8 +21,6 @@ struct SessionCommons {
   StreamRoom room;
   PortHealth::Servers servers;
   std::size_t count = 0;
-  // RosterView::has_fixes.
-  std::function<bool()> has_fixes = [] { return true; };
 };
 
 // A session whose greeting has left, and which the client may therefore take to exist.
