@@ -55,7 +55,7 @@ void StemCourier::put(const NodeId& directory, Bytes request, Answered done, boo
   question.limit.start(kAnswerLimit, [this, id] {
     // Its last relay would have said if the directory were silent, so the stem itself is.
     // But not one that the question before has only just taken.
-    if (has_had_route_for(origin_.roster().has_fixes() ? kAnswerLimit / 2 : 0s))
+    if (has_had_route_for(kAnswerLimit / 2))
       routes_.front().misses = kMostMisses;
     finish(id, std::nullopt);
   });
@@ -88,7 +88,7 @@ void StemCourier::await_answer(const Route& route) {
 
 void StemCourier::add_route(bool sparing) {
   // Joins must not keep a service from publishing what its visitors are waiting for.
-  if ((relaxed_ || !origin_.roster().has_fixes()) && !origin_.can_spare_stem(colour_)) {
+  if (relaxed_ && !origin_.can_spare_stem(colour_)) {
     return await_stem_.start(origin_.random().between(kStemPoll / 3, kStemPoll), [this] {
       if (!questions_.empty()) add_route();
     });
@@ -266,8 +266,7 @@ void StemCourier::hedge() {
   if (questions_.empty() || routes_.empty() || routes_tried_ >= kMostRoutes) return;
   routes_.front().stem->suspect();
   // Questions that have left are likelier in a queue than lost, so the first hedge repeats few.
-  const bool sparing = routes_tried_ == 1 && routes_.front().tags_used > 0 && !passenger_ &&
-                       origin_.roster().has_fixes();
+  const bool sparing = routes_tried_ == 1 && routes_.front().tags_used > 0 && !passenger_;
   if (origin_.may_hedge(colour_)) return add_route(sparing);
   if (insists_ && !routes_.front().stem->built() && has_had_route_for(kInsistAfter))
     return add_route();

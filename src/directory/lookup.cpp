@@ -168,7 +168,6 @@ void Lookup::step() {
 
 // Either of a period's rings will do, since the hint is the later of what the two have shown.
 std::optional<Time> Lookup::seconded(const Fetched& hint) const {
-  if (!context_.has_fixes) return started_;
   const auto seconds = [&](const Part& part) {
     return part.search->ring().period == hint.period && part.search->seconds();
   };

@@ -156,7 +156,7 @@ void Publication::step() {
 bool Publication::can_wait() const {
   const RosterView& view = context_.rings.view();
   const WallTime begins = context_.rings.calendar().start(seating_.arc.ring.period);
-  return view.has_fixes() && (view.now() < begins || has_quorum());
+  return view.now() < begins || has_quorum();
 }
 
 void Publication::follow_roster() {
@@ -241,7 +241,7 @@ Time Publication::offer_to_seats() {
 // has missed at that same moment.
 Time Publication::rest_after_return(Holder& holder) {
   const RosterView& view = context_.rings.view();
-  if (std::exchange(holder.passed_over, false) && view.has_fixes()) {
+  if (std::exchange(holder.passed_over, false)) {
     if (const Duration spread = idle_spread(*view.current()); spread >= kCrowdedSpread)
       holder.rests_until = context_.scheduler.now() + context_.random.between(0s, spread);
   }
@@ -362,7 +362,7 @@ void Publication::take(Holder& holder, Time asked, const std::optional<Bytes>& b
   holder.has_moved_on =
       before && holding != nullptr && holding->digest != Digest{} && !holder.holding;
   // Silence does not show that it lost anything, and its next answer names its process.
-  if (context_.rings.view().has_fixes() ? reply && !holder.holding : !before) holder.lease = {};
+  if (reply && !holder.holding) holder.lease = {};
   // A wait for the stem must not use the lease up, or every seat would have to confirm.
   const Time left = std::max(asked, holder.courier->set_out().value_or(asked));
   if (holder.holding) holder.lease.renew(holder.holding->process, left, context_.scheduler.now());

@@ -158,7 +158,6 @@ void Publisher::begin(Period period, Volume& volume) {
     volume.turn.reset();
     return volume.wait.start(kKeyRetry, [this, period, &volume] { queue(period, volume); });
   }
-  if (!context_.rings.has_proofs(period)) delegation->proof.reset();
   if (volume.revision == 0 && found_.first == period) volume.held = count_of(found_.second);
   const std::uint64_t count =
       std::max(volume.held, count_of(context_.rings.revision_base(period))) + 1;

@@ -87,10 +87,6 @@ bool RosterRings::may_be_replayed(Period period, Revision revision) const {
          revision <= revision_base(period);
 }
 
-bool RosterRings::has_proofs(Period period) const {
-  return has_started(view()->state(), Capability::kFixes1, calendar().start(previous(period)));
-}
-
 bool RosterRings::is_newer(const Seating& ours, const wire::SeatStanding& theirs) const {
   if (ours.arc.ring.derived) return theirs.announced && ring_for(ours.arc.ring.period).derived;
   return theirs.generation > ours.generation;

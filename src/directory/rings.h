@@ -94,9 +94,6 @@ class RosterRings {
   // Anyone may put a descriptor of a lost ring on the one that was drawn in its place.
   bool may_be_replayed(Period period, Revision revision) const;
 
-  // Whether the period's descriptors prove their key generation: all were sealed since kFixes1.
-  bool has_proofs(Period period) const;
-
   bool is_down(const NodeId& relay) const {
     return !(settled_ ? settled_() : *view().current()).up(relay);
   }

@@ -65,7 +65,6 @@ Search::Tally Search::tally() {
     if (counts) ++tally.votes;
     if (asked.waiting) ++tally.waiting;
     const bool tried = asked.tries > (asked.waiting ? 1 : 0);
-    if (!counts && tried) ++tally.setbacks;
     if (asked.standing) ++tally.answered;
     if (!tried && !context_.rings.is_down(seat.id)) ++tally.hopeful;
     tally.roster_behind |=
@@ -83,7 +82,7 @@ Time Search::step() {
   if (before.votes >= quorum()) {
     const bool replayed = best_ && rings.may_be_replayed(ring().period, best_->revision);
     const bool found = !replayed && (hint() != nullptr || shown_below_floor_);
-    telling_ = found && best_ && persistent() && context_.has_fixes;
+    telling_ = found && best_ && persistent();
     if (telling_) return tell_seats();
     const bool may_be_lost = floor() != nullptr || rings.view().redrawn(ring().period);
     end(found         ? LookupResult::Outcome::kFound
@@ -112,8 +111,7 @@ Time Search::step() {
   widened_ = widened_ || context_.request.purpose == LookupRequest::Purpose::kFetch ||
              now >= overdue || (now >= widens && context_.request.may_hedge());
   const Time next_seats = ask_past_slow_seats(before);
-  const bool set_back = context_.has_fixes ? too_few : before.setbacks > 0;
-  Time wake = ask_seats(before, widened_ || set_back || weak);
+  Time wake = ask_seats(before, widened_ || too_few || weak);
   const Time next_hedge = despair(weak, troubled);
   // A service turns to the spare holders only if fewer than k seats take its descriptor.
   if (desperate_ && before.answered + (now < very_slow ? before.hopeful : 0) < seating_.k)
@@ -157,7 +155,6 @@ Time Search::ask_past_slow_seats(const Tally& tally) {
 // The wait for a circuit says nothing against the seats. Only a long one counts, since a newer
 // roster may then help.
 Time Search::asked_since() const {
-  if (!context_.has_fixes) return started_;
   return std::clamp(context_.courier->set_out().value_or(context_.scheduler.now()), started_,
                     started_ + kWaitWithoutHedge);
 }
@@ -172,7 +169,7 @@ std::size_t Search::votes_wanted() const {
 }
 
 std::size_t Search::votes_for_hint() const {
-  return context_.request.purpose == LookupRequest::Purpose::kPoll || !context_.has_fixes
+  return context_.request.purpose == LookupRequest::Purpose::kPoll
              ? 1
              : witnesses();
 }
@@ -245,7 +242,7 @@ void Search::ask(Asked& asked) {
   // Until some question has ended, a delay is likelier the stem's than the seats'.
   const auto has_ended = [](const Asked& one) { return one.tries > (one.waiting ? 1 : 0); };
   const bool early =
-      first_step_ || (context_.has_fixes && !desperate_ && std::ranges::none_of(asked_, has_ended));
+      first_step_ || (!desperate_ && std::ranges::none_of(asked_, has_ended));
   asked.in_reserve =
       early && !context_.request.needs_quorum() &&
       std::cmp_greater_equal(std::ranges::count_if(asked_, &Asked::waiting), votes_for_hint());
@@ -308,7 +305,7 @@ void Search::take(const NodeId& id, const std::optional<Bytes>& bytes) {
   Asked& asked = entry(id);
   asked.waiting = false;
   // A reserve that was not needed has not failed. The second seat's answer may be just behind.
-  const bool spared = context_.has_fixes && asked.in_reserve && !bytes && best_;
+  const bool spared = asked.in_reserve && !bytes && best_;
   if (spared) asked.tries = 0;
   asked.again_at = context_.scheduler.now() +
                    (spared ? context_.request.patience / 2
@@ -353,8 +350,7 @@ bool Search::consider(const wire::Shown& shown) {
                   read_descriptor(*descriptor, request.service, nullptr)};
   fetched.signer = descriptor->certificate.signer;
   fetched.announced = !ring().derived;
-  if (context_.rings.has_proofs(ring().period))
-    fetched.proven_generation = proven_generation(*descriptor, request.service);
+  fetched.proven_generation = proven_generation(*descriptor, request.service);
   fetched.is_private = fetched.reading == Reading(Unreadable::kKeyMissing);
   if (fetched.is_private && request.client_key) {
     fetched.reading = read_descriptor(*descriptor, request.service, &*request.client_key);

@@ -109,8 +109,6 @@ struct SearchContext {
   LookupRequest request;
   // A search has had an answer, and should be stepped.
   Task on_answer;
-  // As the lookup began, so that it keeps to one set of rules.
-  bool has_fixes = rings.view().has_fixes();
 };
 
 // The part of a lookup that goes to one ring. It counts a seat only if it was sure, at this
@@ -166,7 +164,6 @@ class Search {
   struct Tally {
     std::size_t votes = 0;
     std::size_t waiting = 0;
-    std::size_t setbacks = 0;
     // Those that have answered, and those that are up and have yet to fail.
     std::size_t answered = 0;
     std::size_t hopeful = 0;

@@ -50,14 +50,12 @@ void Directory::review() {
   }
 }
 
-// A label forgets members, so it is only for a store that has long been failing. Release 0.4.0
-// would not heed it.
+// A label forgets members, so it is only for a store that has long been failing.
 void Directory::review_label() {
   if (!shelf_.failure()) asked_to_seal_.clear();
   if (shelf_.has_saved_records() && !shelf_.failure()) return label_.release();
   const RosterRings& rings = context_.rings;
-  if (shelf_.failing_for() > rings.calendar().removal_delay() / 2 && rings.view().has_fixes())
-    label_.probe();
+  if (shelf_.failing_for() > rings.calendar().removal_delay() / 2) label_.probe();
 }
 
 // Only for a newcomer that goes on asking, since the other seats' seals are often enough.

@@ -94,9 +94,8 @@ TEST_F(LaterKeys, ASureSeatThatLacksThemCannotMisleadAFirstVisit) {
   EXPECT_EQ(seen.seconded[0].digest, descriptor_digest(owners));
 }
 
-TEST(FirstLookup, AsksOneSeatAsTheLastReleaseDidUntilTheVotedStart) {
-  for (const bool has_fixes : {false, true}) {
-    Scene scene({.has_fixes = has_fixes});
+TEST(FirstLookup, WaitsForASecondSeat) {
+    Scene scene;
     const Bytes put = wire::encode<wire::DirectoryRequest>(wire::PutDescriptor{
         false, seal_descriptor(scene.identity.public_key(), scene.delegation(scene.period()), 1,
                                {{{.points = {ListedPoint()}}}}, {}, scene.random)});
@@ -109,9 +108,8 @@ TEST(FirstLookup, AsksOneSeatAsTheLastReleaseDidUntilTheVotedStart) {
     };
     const auto& seen = scene.look_up({scene.identity.public_key(), Lookup::Purpose::kHint});
     scene.outcome(seen);
-    EXPECT_EQ(seen.took, has_fixes ? 210ms : 110ms);
+    EXPECT_EQ(seen.took, 210ms);
     EXPECT_EQ(seen.seconded.size(), 1U);
-  }
 }
 
 TEST_F(LaterKeys, TheSilenceOfTheOtherSeatsSecondsNothing) {

@@ -22,8 +22,7 @@ World::Options options_for(std::uint64_t seed, const Schedule::Shape& shape) {
           .relays = std::size_t{shape.seats} + 4,
           .period = kPeriod,
           .into_period = seed % 3 == 0 ? near : 1s,
-          .only_service_arcs = true,
-          .fixes_start_after = shape.crosses_start ? std::optional(before) : std::nullopt};
+          .only_service_arcs = true};
 }
 
 }  // namespace

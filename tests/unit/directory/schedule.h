@@ -16,8 +16,6 @@ class Schedule {
     bool unanimous = false;
     // How many seats may be bad if one lies or runs twice.
     int most_bad = unanimous ? 0 : k - 1;
-    // The storm begins before the start of kFixes1.
-    bool crosses_start = false;
 
     // How many may have failed, with a fetch still owed.
     int most_failed() const { return seats >= 3 * k ? k : k - 1; }

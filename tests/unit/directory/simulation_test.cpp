@@ -99,15 +99,6 @@ TEST(Simulation, KeepsThemOnARingOfAnEarlierRelease) {
   expect_promises_kept(run_schedules({3, 5, true}, 45));
 }
 
-TEST(Simulation, KeepsThemAcrossTheStartOfTheFixes) {
-  expect_promises_kept(run_schedules({.crosses_start = true}, 67));
-  Schedule schedule(0, {.crosses_start = true});
-  World& world = schedule.world();
-  EXPECT_FALSE(world.rings(world.client).view().has_fixes());
-  schedule.run();
-  EXPECT_TRUE(world.rings(world.client).view().has_fixes());
-}
-
 // Or a seat would be left unsure by the simulated authority's fault, as once with seed 2,173,188.
 TEST(Simulation, ListsARestartThoughAReplacementIsRefused) {
   Story story;

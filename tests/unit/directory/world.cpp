@@ -23,9 +23,7 @@ World::World(const Options& options)
                             std::chrono::floor<std::chrono::milliseconds>(options.into_period);
   rosters_.push_back(std::make_shared<Roster>(RosterState{.parameters = network_.parameters}));
   std::vector<wire::Change> listings;
-  std::uint64_t start = kAtFounding;
-  if (const auto delay = options.fixes_start_after) start = value_from(scheduler.wall() + *delay);
-  if (options.has_fixes) listings.emplace_back(wire::SetParameter{kStartOfFixes, start});
+  listings.emplace_back(wire::SetParameter{kStartOfFixes, kAtFounding});
   for (Node relay = 0; relay < options.relays; ++relay) {
     Machine& machine = nodes_[relay];
     nodes_[twin_of(relay)].id = machine.id = random.draw<NodeId>();

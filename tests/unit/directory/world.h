@@ -51,9 +51,6 @@ class World {
     std::uint64_t storage_limit = 1 << 24;
     // Relays take up no seat on an arc that the service is not on, to save time.
     bool only_service_arcs = false;
-    bool has_fixes = true;
-    // If not at the founding.
-    std::optional<std::chrono::seconds> fixes_start_after;
   };
 
   explicit World(const Options& options);
