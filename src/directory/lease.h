@@ -20,6 +20,7 @@ class Lease {
     until_ = asked + kStartPause - kDrift;
   }
 
+  bool granted() const { return process_.has_value(); }
   Time from() const { return from_; }
   bool covers(Time moment) const { return from_ <= moment && moment <= until_; }
 

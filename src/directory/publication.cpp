@@ -410,10 +410,15 @@ std::vector<NodeId> Publication::holders() const {
 bool Publication::findable() const {
   const RosterRings& rings = context_.rings;
   const auto holds = [&](const Holder& one) { return one.holding && !rings.is_down(one.id); };
+  // A seat that has never taken it may be silent to this host alone. Were it dead, the authorities
+  // would mark it, if they are at work.
+  const auto may_answer = [&](const Holder& one) {
+    return one.tries == 0 || one.declined || one.toll > 0 ||
+           (!one.lease.granted() && rings.view().time_confirmed());
+  };
   // Enough seats that answer without it, or with an older one, would end a visit's search.
   const auto without = std::ranges::count_if(holders_, [&](const Holder& one) {
-    return seating_.has(one.id) && !one.holding && !rings.is_down(one.id) &&
-           (one.tries == 0 || one.declined || one.toll > 0);
+    return seating_.has(one.id) && !one.holding && !rings.is_down(one.id) && may_answer(one);
   });
   return std::cmp_less(without, seating_.visit_quorum()) && std::ranges::any_of(holders_, holds);
 }

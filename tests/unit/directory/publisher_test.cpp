@@ -223,22 +223,36 @@ TEST(Publisher, LeavesHintsWithSparesWhenEverySeatDies) {
   }
 }
 
-// A known issue: the promise is expected to fail.
-TEST(Publisher, InASplitANewServiceCanPassForFindableAndNotBeFound) {
-  Scene scene;
+// The host reaches three seats, and visitors the other four.
+bool passes_for_findable_in_a_split(Scene& scene) {
   const auto seats = scene.seats();
-  const auto beyond = std::span(seats).first(4);
-  scene.fate = [&](const Scene::Message& message) {
+  scene.fate = [beyond = std::vector(seats.begin(), seats.begin() + 4)](const Scene::Message& message) {
     const bool crosses =
         (message.kind == Kind::kPut) == (std::ranges::count(beyond, message.to) > 0);
     return Scene::Fate{.request_lost = message.kind != Kind::kBeat && crosses};
   };
   scene.publish();
-  scene.run(10s);
-  const bool findable = scene.publisher()->status().findable;
-  const auto outcome = scene.outcome(scene.visit());
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(findable && outcome == LookupResult::Outcome::kNotFound),
-                          "findable");
+  scene.run(11s);
+  EXPECT_EQ(scene.outcome(scene.visit()), LookupResult::Outcome::kNotFound);
+  return scene.publisher()->status().findable;
+}
+
+TEST(Publisher, InASplitANewServiceIsNotFindableUntilItHeals) {
+  Scene scene;
+  scene.run_signed(5s);
+  const auto whole = scene.fate;
+  EXPECT_FALSE(passes_for_findable_in_a_split(scene));
+  scene.fate = whole;
+  scene.run_signed(20s);
+  EXPECT_TRUE(scene.publisher()->status().findable);
+}
+
+// A known issue: the promise is expected to fail.
+TEST(Publisher, InASplitWithNoAuthorityANewServiceCanPassForFindable) {
+  Scene scene;
+  scene.run(5min);
+  const bool findable = passes_for_findable_in_a_split(scene);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(findable), "findable");
 }
 
 TEST(Publisher, NoticesThatEveryDiskWasLost) {
