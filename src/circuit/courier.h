@@ -23,7 +23,8 @@ class Courier {
   virtual void ask_in_reserve(const NodeId& directory, Bytes request, Answered done) {
     ask(directory, std::move(request), std::move(done));
   }
-  // Its questions are owed an answer, so even in an overload it goes on trying other paths.
+  // Its questions are owed an answer, so even in an overload it goes on trying other paths, and
+  // takes an answer however late it comes.
   virtual void insist() {}
   // Nobody waits for its answers, so it is slow to try a second path.
   virtual void relax() {}

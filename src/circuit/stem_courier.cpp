@@ -52,13 +52,7 @@ void StemCourier::put(const NodeId& directory, Bytes request, Answered done, boo
   question.request = std::move(request);
   question.done = std::move(done);
   question.in_reserve = in_reserve;
-  question.limit.start(kAnswerLimit, [this, id] {
-    // Its last relay would have said if the directory were silent, so the stem itself is.
-    // But not one that the question before has only just taken.
-    if (has_had_route_for(kAnswerLimit / 2))
-      routes_.front().misses = kMostMisses;
-    finish(id, std::nullopt);
-  });
+  question.limit.start(kAnswerLimit, [this, id] { pass_limit(id); });
 
   // The message that it would have joined has left, so it waits for an answer or a hedge.
   if (in_reserve && hedge_.running() && !routes_.empty() && routes_.front().tags_used > 0 &&
@@ -73,6 +67,19 @@ void StemCourier::put(const NodeId& directory, Bytes request, Answered done, boo
   Route& route = routes_.front();
   if (route.stem->built()) send(route, id);
   if (!hedge_.running() || in_reserve) await_answer(route);
+}
+
+// A stem's last relay would have said if the directory were silent, so the stem itself is, unless
+// an earlier question has only just taken it.
+void StemCourier::pass_limit(std::uint64_t question) {
+  const bool is_silent = has_had_route_for(kAnswerLimit / 2);
+  if (!insists_) {
+    if (is_silent) routes_.front().misses = kMostMisses;
+    return finish(question, std::nullopt);
+  }
+  // That says nothing against the directory, whose answer may only be in a long queue.
+  questions_.at(question).limit.start(kAnswerLimit, [this, question] { pass_limit(question); });
+  if (is_silent) add_route();
 }
 
 // A reserve is asked one round trip after the directory before it.

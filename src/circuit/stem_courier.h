@@ -61,6 +61,7 @@ class StemCourier final : public Courier {
 
   bool has_had_route_for(Duration span) const;
   void put(const NodeId& directory, Bytes request, Answered done, bool in_reserve);
+  void pass_limit(std::uint64_t question);
   void add_route(bool sparing = false);
   void send_held_back();
   void await_answer(const Route& route);

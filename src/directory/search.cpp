@@ -169,9 +169,7 @@ std::size_t Search::votes_wanted() const {
 }
 
 std::size_t Search::votes_for_hint() const {
-  return context_.request.purpose == LookupRequest::Purpose::kPoll
-             ? 1
-             : witnesses();
+  return context_.request.purpose == LookupRequest::Purpose::kPoll ? 1 : witnesses();
 }
 
 // A failure may be the path's doing, and the courier changes paths as failures mount. A visit has
@@ -241,8 +239,7 @@ Time Search::ask_seats(Tally tally, bool all) {
 void Search::ask(Asked& asked) {
   // Until some question has ended, a delay is likelier the stem's than the seats'.
   const auto has_ended = [](const Asked& one) { return one.tries > (one.waiting ? 1 : 0); };
-  const bool early =
-      first_step_ || (!desperate_ && std::ranges::none_of(asked_, has_ended));
+  const bool early = first_step_ || (!desperate_ && std::ranges::none_of(asked_, has_ended));
   asked.in_reserve =
       early && !context_.request.needs_quorum() &&
       std::cmp_greater_equal(std::ranges::count_if(asked_, &Asked::waiting), votes_for_hint());

@@ -146,6 +146,30 @@ TEST_F(StalledStems, QuestionsThatRunOutOfTimeTogetherShareTheNextStem) {
   EXPECT_LE(stems_taken(false, 11s), 7);
 }
 
+TEST_F(SilentRelays, OnlyAFetchTakesAnAnswerAfterTenSeconds) {
+  for (const bool insists : {false, true}) {
+    std::unique_ptr<Courier> courier;
+    std::vector<bool> answered;
+    client.process->defer([&] {
+      courier = origin().courier(Colour::kAmber);
+      if (insists) courier->insist();
+      courier->ask(origin().settled().pick(origin().random(), Purpose::kMeeting)->id, {},
+                   [&](const auto& answer) { answered.push_back(answer.has_value()); });
+    });
+    run_for(10ms);
+    // The client too, or it would give up its link.
+    for (Member& member : cast.members) member.process->freeze(true);
+    run_for(10s);
+    client.process->freeze(false);
+    run_for(50ms);
+    for (Member& member : cast.members) member.process->freeze(false);
+    run_for(20s);
+    EXPECT_EQ(answered, std::vector{insists});
+    const Acting acting(client.node);
+    courier.reset();
+  }
+}
+
 TEST_F(SilentRelays, ACourierThatNobodyWaitsForIsSlowToHedge) {
   std::unique_ptr<Circuit> silent;
   std::unique_ptr<Courier> courier;

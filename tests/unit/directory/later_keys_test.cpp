@@ -95,21 +95,21 @@ TEST_F(LaterKeys, ASureSeatThatLacksThemCannotMisleadAFirstVisit) {
 }
 
 TEST(FirstLookup, WaitsForASecondSeat) {
-    Scene scene;
-    const Bytes put = wire::encode<wire::DirectoryRequest>(wire::PutDescriptor{
-        false, seal_descriptor(scene.identity.public_key(), scene.delegation(scene.period()), 1,
-                               {{{.points = {ListedPoint()}}}}, {}, scene.random)});
-    for (const World::Node seat : scene.seats())
-      scene.directory(seat)->handle(put, [](const Bytes&) {});
-    scene.run(1s);
-    int asked = 0;
-    scene.fate = [&](const World::Message& message) {
-      return World::Fate{.back = message.kind == World::Kind::kGet ? ++asked * 100ms : 10ms};
-    };
-    const auto& seen = scene.look_up({scene.identity.public_key(), Lookup::Purpose::kHint});
-    scene.outcome(seen);
-    EXPECT_EQ(seen.took, 210ms);
-    EXPECT_EQ(seen.seconded.size(), 1U);
+  Scene scene;
+  const Bytes put = wire::encode<wire::DirectoryRequest>(wire::PutDescriptor{
+      false, seal_descriptor(scene.identity.public_key(), scene.delegation(scene.period()), 1,
+                             {{{.points = {ListedPoint()}}}}, {}, scene.random)});
+  for (const World::Node seat : scene.seats())
+    scene.directory(seat)->handle(put, [](const Bytes&) {});
+  scene.run(1s);
+  int asked = 0;
+  scene.fate = [&](const World::Message& message) {
+    return World::Fate{.back = message.kind == World::Kind::kGet ? ++asked * 100ms : 10ms};
+  };
+  const auto& seen = scene.look_up({scene.identity.public_key(), Lookup::Purpose::kHint});
+  scene.outcome(seen);
+  EXPECT_EQ(seen.took, 210ms);
+  EXPECT_EQ(seen.seconded.size(), 1U);
 }
 
 TEST_F(LaterKeys, TheSilenceOfTheOtherSeatsSecondsNothing) {

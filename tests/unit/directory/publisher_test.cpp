@@ -226,7 +226,8 @@ TEST(Publisher, LeavesHintsWithSparesWhenEverySeatDies) {
 // The host reaches three seats, and visitors the other four.
 bool passes_for_findable_in_a_split(Scene& scene) {
   const auto seats = scene.seats();
-  scene.fate = [beyond = std::vector(seats.begin(), seats.begin() + 4)](const Scene::Message& message) {
+  scene.fate = [beyond =
+                    std::vector(seats.begin(), seats.begin() + 4)](const Scene::Message& message) {
     const bool crosses =
         (message.kind == Kind::kPut) == (std::ranges::count(beyond, message.to) > 0);
     return Scene::Fate{.request_lost = message.kind != Kind::kBeat && crosses};
