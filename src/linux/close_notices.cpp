@@ -29,7 +29,7 @@ void set_filter(int netlink, std::vector<sock_filter> program) {
   }
 }
 
-std::optional<std::uint64_t> bytes_written(ByteSpan attributes) {
+std::optional<tcp_info> info_in(ByteSpan attributes) {
   for (rtattr head{}; attributes.size() >= sizeof head;) {
     std::memcpy(&head, attributes.data(), sizeof head);
     if (head.rta_len < sizeof head || head.rta_len > attributes.size()) break;
@@ -37,12 +37,18 @@ std::optional<std::uint64_t> bytes_written(ByteSpan attributes) {
       tcp_info info{};
       std::memcpy(&info, attributes.subspan(sizeof head).data(),
                   std::min(sizeof info, head.rta_len - sizeof head));
-      return info.tcpi_bytes_sent - info.tcpi_bytes_retrans + info.tcpi_notsent_bytes;
+      return info;
     }
     attributes =
         attributes.subspan(std::min<std::size_t>(RTA_ALIGN(head.rta_len), attributes.size()));
   }
   return std::nullopt;
+}
+
+// A wipe adds the widest window that the peer ever offered, and 2, to the count of unsent bytes.
+// That window is no less than the last one, so this holds only if the count was 0.
+bool had_sent_all(const tcp_info& wiped) {
+  return wiped.tcpi_notsent_bytes == wiped.tcpi_snd_wnd + 2;
 }
 
 }  // namespace
@@ -102,12 +108,17 @@ void CloseNotices::read() {
     }
     std::memcpy(&head, notice.data(), sizeof head);
     const inet_diag_sockid& id = head.socket.id;
-    on_closed({.cookie = std::bit_cast<std::uint64_t>(id.idiag_cookie),
-               .own_port = ntohs(id.idiag_sport),
-               .peer_address = ntohl(id.idiag_dst[head.socket.idiag_family == AF_INET ? 0 : 3]),
-               .peer_port = ntohs(id.idiag_dport),
-               .unread = head.socket.idiag_rqueue,
-               .written = bytes_written(ByteSpan(notice).first(got.size).subspan(sizeof head))});
+    ClosedSocket closed{
+        .cookie = std::bit_cast<std::uint64_t>(id.idiag_cookie),
+        .own_port = ntohs(id.idiag_sport),
+        .peer_address = ntohl(id.idiag_dst[head.socket.idiag_family == AF_INET ? 0 : 3]),
+        .peer_port = ntohs(id.idiag_dport),
+        .unread = head.socket.idiag_rqueue};
+    if (const auto info = info_in(ByteSpan(notice).first(got.size).subspan(sizeof head))) {
+      closed.written = info->tcpi_bytes_sent - info->tcpi_bytes_retrans + info->tcpi_notsent_bytes;
+      closed.had_sent_all = had_sent_all(*info);
+    }
+    on_closed(closed);
   }
 }
 

@@ -18,6 +18,8 @@ struct ClosedSocket {
   std::size_t unread = 0;
   // All that it was given, whether or not it sent it.
   std::optional<std::uint64_t> written;
+  // If it is wiped: whether it is sure to have sent all that it was given.
+  bool had_sent_all = false;
 
   bool is_wiped() const { return peer_port == 0; }
 };

@@ -17,7 +17,6 @@ namespace {
 constexpr Duration kLongestAlertHold = 30s;
 constexpr std::size_t kMostCrossed = 256;
 constexpr std::size_t kMostCompared = 16 << 10;
-constexpr std::uint64_t kFitsAnyWindow = 4 << 10;
 constexpr Duration kNoticePatience = 5s;
 constexpr std::uint8_t kHandshake = 22;
 constexpr std::uint8_t kData = 23;
@@ -34,7 +33,8 @@ constexpr std::string_view kMissedNotice =
     "the program closed a connection with an answer unread, and the kernel did not say whether it "
     "had sent everything";
 constexpr std::string_view kAbortAfterWrite =
-    "the program wrote and then closed with SO_LINGER 0, which drops whatever is not yet sent";
+    "the program closed a connection with SO_LINGER 0, and its kernel may have dropped bytes that "
+    "it had not yet sent";
 
 constexpr std::string_view kToldLoss =
     "a connection was reset with bytes unconfirmed, while the program had it open. That is "
@@ -140,9 +140,7 @@ class ProgramStreams::ProgramPipe final : public Pipe {
   Transfer write(ByteSpan bytes) override {
     answered_ = taken_;
     is_tls_ |= said_hello_ && begins_record(bytes, kHandshake);
-    const Transfer put = is_deaf() ? Transfer{Transfer::kFailed} : socket_->write(bytes);
-    if (put.status == Transfer::kDone) outlived_ = taken_;
-    return put;
+    return is_deaf() ? Transfer{Transfer::kFailed} : socket_->write(bytes);
   }
   void when_readable(Task task) override {
     reader_ = std::move(task);
@@ -182,8 +180,10 @@ class ProgramStreams::ProgramPipe final : public Pipe {
 
   // If it ended now.
   Verdict verdict() const {
+    const bool may_have_dropped = was_reset() && abort_may_have_dropped_;
     // With no bytes either way, only SO_LINGER 0 can have reset it.
-    if (taken_ == 0 && !answered_) return {};
+    if (taken_ == 0 && !answered_)
+      return may_have_dropped ? doubt(kAbortAfterWrite) : Verdict{};
     const Fate data = std::min(fate_of(confirmed_, needed_), fate_of(before_alert_, needed_));
     // A socket that is closed with bytes unread, or gets more, drops what it has not yet sent.
     if (data == Fate::kLost || (was_reset() && written_ > taken_)) {
@@ -192,9 +192,7 @@ class ProgramStreams::ProgramPipe final : public Pipe {
     }
     if (data == Fate::kInDoubt) return doubt(kUnseenReading);
     if (was_reset() && !written_) return doubt(kMissedNotice);
-    // Our socket may have been full, so that more waited in the program's.
-    if (was_reset() && is_aborted_ && taken_ - outlived_ > kFitsAnyWindow)
-      return doubt(kAbortAfterWrite);
+    if (may_have_dropped) return doubt(kAbortAfterWrite);
     if (confirmed_.up_to(doubtful_) != ReadState::kRead) return doubt(kUnreadAlert);
     // A service that never gets the end may throw away all that it has read.
     const bool end_is_missing = receiving_.is<receiving::Ending>() && wants_receipt() &&
@@ -204,8 +202,8 @@ class ProgramStreams::ProgramPipe final : public Pipe {
 
   bool is_owed_notice() const { return !written_ && !is_open(); }
   void take_notice(const ClosedSocket& closed) {
-    is_aborted_ = closed.is_wiped();
-    written_ = is_aborted_ ? 0 : closed.written;
+    abort_may_have_dropped_ = closed.is_wiped() && !closed.had_sent_all;
+    written_ = closed.is_wiped() ? 0 : closed.written;
     if (was_reset()) wake_soon();
   }
   // A receipt waits behind whatever a leftover process does not read.
@@ -324,9 +322,7 @@ class ProgramStreams::ProgramPipe final : public Pipe {
   Confirmed before_alert_;
   std::optional<std::uint64_t> written_;
   // It closed with SO_LINGER 0, which wipes that count.
-  bool is_aborted_ = false;
-  // How much had been taken when its socket was last known to be open.
-  std::uint64_t outlived_ = 0;
+  bool abort_may_have_dropped_ = false;
   // The program has begun a TLS handshake, and the service has joined in.
   bool said_hello_ = false;
   bool is_tls_ = false;

@@ -15,7 +15,6 @@ from harness import PATIENCE, echo, read_exactly
 from harness.delivery import ALERTS, A_WHILE, HELLO, IN_DOUBT, SEND_AND_END, STATUS_IF_UNREAD
 from harness.delivery import before_setsockopt, command, hang_up_unread, narrow_listener
 from harness.delivery import read_to_any_end, status_after_an_answer
-from harness.known import known_issue, promised
 
 
 def test_run_tells_of_an_upload_that_is_lost_after_a_greeting(lab, network, client):
@@ -165,17 +164,16 @@ print(sent)
     assert arrived == sent or status != 0
 
 
-@known_issue
-def test_run_tells_of_a_corked_write_that_its_programs_abort_dropped(lab, network, client):
+@pytest.mark.parametrize("last", [b"QUIT", b""], ids=["after_a_message", "alone"])
+def test_run_tells_of_a_corked_write_that_its_programs_abort_dropped(lab, network, client, last):
     def read_what_came(stream, _):
         arrived.extend(read_to_any_end(stream))
 
     arrived = bytearray()
     ending = "stream.send(b'!', socket.MSG_MORE); abort()"
-    status = status_after_an_answer(lab, network, client, b"QUIT", read_what_came, ending)
-    assert arrived.startswith(b"QUIT")
-    with promised():
-        assert status != 0
+    status = status_after_an_answer(lab, network, client, last, read_what_came, ending)
+    assert arrived.startswith(last)
+    assert arrived == last + b"!" or status != 0
 
 
 def test_run_is_in_doubt_if_a_service_reads_its_last_message_and_resets(lab, network, client):
