@@ -35,14 +35,20 @@ LmdbStore::~LmdbStore() {
 }
 
 void LmdbStore::check() {
+  using Finding = LmdbCheck::Finding;
   std::error_code missing;
   const bool empty = std::filesystem::file_size(file_, missing) == 0 || missing;
-  LmdbFinding finding = empty ? LmdbFinding::kWhole : LmdbFinding::kNone;
-  for (int tries = 0; finding >= LmdbFinding::kCrashed && tries < kMostChecks; ++tries) {
-    finding = check_in_child(file_, most_bytes_);
+  Finding finding = empty ? Finding::kWhole : Finding::kNone;
+  for (int tries = 0; finding >= Finding::kCrashed && tries < kMostChecks; ++tries) {
+    const bool has_stalled = check_ != nullptr;
+    if (!has_stalled) check_ = std::make_unique<LmdbCheck>(file_, most_bytes_);
+    const auto found = has_stalled ? check_->poll() : check_->wait();
+    if (!found) return;
+    check_.reset();
+    finding = *found;
   }
-  checked_ = finding != LmdbFinding::kNone;
-  if (!checked_ || finding == LmdbFinding::kWhole) return;
+  checked_ = finding != Finding::kNone;
+  if (!checked_ || finding == Finding::kWhole) return;
   log::warning("the descriptor store is damaged; starting an empty one and catching up");
   damaged_ = !std::filesystem::remove(file_, missing);
 }
@@ -51,6 +57,7 @@ std::optional<std::string> LmdbStore::open() {
   if (!checked_) check();
   if (damaged_) return "it is damaged; restart the relay to replace it";
   if (database_) return std::nullopt;
+  if (!checked_ && check_) return "the process that checks it stands still; the disk may hang";
   if (!checked_) return "the process that checks it was killed, or could not be started";
   try {
     // LMDB would create it, but would not sync its folder.

@@ -6,6 +6,7 @@
 
 namespace lh {
 
+class LmdbCheck;
 class LmdbDatabase;
 
 // A Store in one LMDB file. Commits go by the disk's thread, so each follows the files that the
@@ -31,6 +32,8 @@ class LmdbStore final : public Store {
   Scheduler& scheduler_;
   const Path file_;
   const std::size_t most_bytes_;
+  // Only while one stands still.
+  std::unique_ptr<LmdbCheck> check_;
   bool checked_ = false;
   bool damaged_ = false;
   std::unique_ptr<LmdbDatabase> database_;

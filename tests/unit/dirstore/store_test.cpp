@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <pthread.h>
 #include <sys/resource.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -269,23 +270,45 @@ TEST_F(LmdbStoreTest, RemovedInUseItConfirmsNothing) {
   EXPECT_FALSE(write(0, 1));
 }
 
-// As the kernel would when memory is short. A handler of fork cannot be taken back.
-int children_to_kill = 0;
+// The next so many children raise that signal. A handler of fork cannot be taken back.
+void signal_children(int signal, int count) {
+  static int raised = 0;
+  static int left = 0;
+  [[maybe_unused]] static const int kInstalled = pthread_atfork(
+      nullptr, [] { left -= left > 0 ? 1 : 0; },
+      [] { static_cast<void>(left > 0 && raise(raised) != 0); });
+  raised = signal;
+  left = count;
+}
 
+// As the kernel would when memory is short, or at a limit of processor time that is not ours.
 TEST_F(LmdbStoreTest, IsKeptWhenTheChildThatChecksItIsKilled) {
   open();
   ASSERT_TRUE(write(0, 40));
-  pthread_atfork(
-      nullptr, [] { children_to_kill -= children_to_kill > 0 ? 1 : 0; },
-      [] { static_cast<void>(children_to_kill > 0 && raise(SIGKILL) != 0); });
-  children_to_kill = 1;
-  open();
-  EXPECT_EQ(count(), 40U);
+  for (const int signal : {SIGKILL, SIGXCPU}) {
+    signal_children(signal, 1);
+    open();
+    EXPECT_EQ(count(), 40U);
+  }
 
-  children_to_kill = 1000;
+  signal_children(SIGKILL, 1000);
   open();
   EXPECT_FALSE(write(0, 1) || store->readable());
-  children_to_kill = 0;
+  signal_children(SIGKILL, 0);
+  EXPECT_TRUE(write(40, 1) || write(40, 1));
+  EXPECT_EQ(count(), 41U);
+}
+
+TEST_F(LmdbStoreTest, ACheckThatStandsStillHoldsNothingUpAndCountsWhenItEnds) {
+  open();
+  ASSERT_TRUE(write(0, 40));
+  signal_children(SIGSTOP, 1);
+  open();
+  EXPECT_FALSE(write(0, 1) || store->readable());
+  siginfo_t child{};
+  ASSERT_EQ(waitid(P_ALL, 0, &child, WSTOPPED), 0);
+  kill(child.si_pid, SIGCONT);
+  ASSERT_EQ(waitid(P_PID, child.si_pid, &child, WEXITED | WNOWAIT), 0);
   EXPECT_TRUE(write(40, 1) || write(40, 1));
   EXPECT_EQ(count(), 41U);
 }
