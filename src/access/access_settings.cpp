@@ -72,10 +72,7 @@ BridgeLine read_bridge(const Setting& setting) {
   for (const std::string& pair : std::span(words).subspan(4)) {
     if (pair.find('=') == std::string::npos) setting.fail("only KEY=VALUE may follow the id");
     if (!line.arguments.empty()) line.arguments += ';';
-    for (const char letter : pair) {
-      if (letter == ';' || letter == '\\') line.arguments += '\\';
-      line.arguments += letter;
-    }
+    line.arguments += escape_argument(pair, ";");
   }
   if (line.arguments.size() > 2 * UpstreamProxy::kLongestCredential)
     setting.fail("a bridge's arguments have at most 510 bytes");

@@ -38,20 +38,26 @@ std::string arguments_in(std::string_view word) {
 Transport::Transport(Scheduler& scheduler, Options options)
     : scheduler_(scheduler), options_(std::move(options)) {
   if (options_.originals) copy_ = std::make_shared<WorkingCopy>(*options_.originals, folder());
-  try {
-    start();
-    const auto deadline = std::chrono::steady_clock::now() + kLongestStart;
-    while (stage_ != Stage::kReady) {
-      if (std::chrono::steady_clock::now() > deadline) throw Error(std::string(kTooSlow));
-      process_->await_output(kWatchEvery);
-      read_output();
-    }
-  } catch (const Error& error) {
-    failure_ = error.what();
+  while (!start_and_wait()) {
     stop();
-    throw Error(trouble().value_or(failure_));
+    if (!copy_ || !copy_->is_on_trial()) throw Error(trouble().value_or(failure_));
+    log::warning("the transport program cannot use what a crash left of its last changes");
   }
   watch();
+}
+
+bool Transport::start_and_wait() try {
+  start();
+  const auto deadline = std::chrono::steady_clock::now() + kLongestStart;
+  while (stage_ != Stage::kReady) {
+    if (std::chrono::steady_clock::now() > deadline) throw Error(std::string(kTooSlow));
+    process_->await_output(kWatchEvery);
+    read_output();
+  }
+  return true;
+} catch (const Error& error) {
+  failure_ = error.what();
+  return false;
 }
 
 Transport::~Transport() {
@@ -156,6 +162,9 @@ void Transport::read_line(const std::string& line) {
   if (options_.settings.contains("PROXY") && !uses_proxy_) throw Error("cannot use a proxy");
   for (const std::string& name : options_.methods) {
     if (!methods_.contains(lower_case(name))) throw Error("does not offer " + name);
+    if (copy_ && copy_->is_on_trial() && !options_.is_unchanged(methods_.at(lower_case(name)))) {
+      throw Error("has other keys than before its crash");
+    }
   }
   refusal_.clear();
   if (copy_) copy_->save();
@@ -193,6 +202,17 @@ std::string read_method_name(const Setting& setting) {
     setting.fail("a transport's name, such as obfs4, has only letters, digits and '_'");
   }
   return std::string(trimmed(setting.text()));
+}
+
+std::string escape_argument(std::string_view pair, std::string_view separators) {
+  std::string escaped;
+  for (std::size_t at = 0; at < pair.size(); ++at) {
+    const bool special = pair[at] == '\\' || (pair[at] == '=' && at != pair.find('=')) ||
+                         separators.find(pair[at]) != std::string_view::npos;
+    if (special) escaped += '\\';
+    escaped += pair[at];
+  }
+  return escaped;
 }
 
 std::set<std::string> spellings_of(const std::string& method) {

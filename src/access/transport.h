@@ -16,6 +16,15 @@ class WorkingCopy;
 // server. It ends with this object or with this process, and is started again if it dies.
 class Transport {
  public:
+  struct Method {
+    // As the program spells it.
+    std::string name;
+    // Where a client speaks SOCKS to it, or where a server listens.
+    Endpoint address;
+    bool speaks_socks4 = false;
+    // A server's: what its clients must give, as "KEY=VALUE KEY=VALUE".
+    std::string arguments;
+  };
   struct Options {
     std::vector<std::string> command;
     // It stores things in a folder `transport` there.
@@ -27,15 +36,8 @@ class Transport {
     // If set, it is given a WorkingCopy of this folder. obfs4proxy rewrites its key in place at
     // every start.
     std::optional<Path> originals;
-  };
-  struct Method {
-    // As the program spells it.
-    std::string name;
-    // Where a client speaks SOCKS to it, or where a server listens.
-    Endpoint address;
-    bool speaks_socks4 = false;
-    // A server's: what its clients must give, as "KEY=VALUE KEY=VALUE".
-    std::string arguments;
+    // Whether it offers what it did before. If not, it is started again without what a crash left.
+    std::function<bool(const Method&)> is_unchanged = [](const Method&) { return true; };
   };
 
   // Returns once every method is on offer. Throws Error.
@@ -52,6 +54,7 @@ class Transport {
   enum class Stage : std::uint8_t { kStarting, kReady, kFailed };
 
   Path folder() const { return absolute(options_.state / "transport"); }
+  bool start_and_wait();
   void start();
   void stop();
   void watch();
@@ -84,6 +87,9 @@ Option transport_program_option();
 std::vector<std::string> read_transport_program(const Setting& arguments);
 // A C identifier, as the specification has it.
 std::string read_method_name(const Setting& setting);
+// KEY=VALUE as a program is given it: with a backslash before each backslash, each later '=', and
+// each of `separators`.
+std::string escape_argument(std::string_view pair, std::string_view separators);
 // Those to ask a program for. Its capitals may be the program's, or only the typist's.
 std::set<std::string> spellings_of(const std::string& method);
 // What spaces separate.

@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "base/files.h"
+#include "crypto/hash.h"
 
 namespace lh {
 
@@ -16,8 +17,10 @@ class WorkingCopy {
   WorkingCopy(Path originals, Path copy)
       : originals_(std::move(originals)), copy_(std::move(copy)) {}
 
-  // Drops what was not saved.
+  // Keeps what a crash left unsaved, unless its original has changed since. That may be half
+  // written, so it is on trial until `save`, and a second renewal before then drops it.
   void renew();
+  bool is_on_trial();
   // For when the program is known not to be in the middle of a write.
   void save();
   // Saves the files that are as they were at the last call. Nothing between `renew` and `save`.
@@ -27,16 +30,20 @@ class WorkingCopy {
   // The size and date of each file, by its path in the folder.
   using Stamps = std::map<Path, std::pair<std::uintmax_t, std::filesystem::file_time_type>>;
 
+  using Digests = std::map<Path, Digest>;
+
   static Stamps stamps_in(const Path& folder);
-  void save_changed(const Stamps& files);
-  void set_aside_all_but(const Stamps& present);
+  std::map<Path, std::optional<Bytes>> left_unsaved() const;
+  void record() const;
+  void save_back(const Stamps& settled, const Stamps& present);
 
   const Path originals_;
   const Path copy_;
   std::mutex mutex_;
   Stamps saved_;
   // The originals as they were when last copied, either way.
-  Stamps copied_;
+  Digests copied_;
+  bool on_trial_ = false;
   std::optional<Stamps> seen_;
 };
 

@@ -52,20 +52,56 @@ void move_transport_files(const Path& from, const Path& to) {
 
 // A key that is lost or damaged gives another line, and users have only the last one. The words
 // before the bridge's key are the operator's settings, and those after it are the transport's.
-void require_same_keys(const Path& file, const std::string& line) {
+bool has_same_keys(const Path& file, const std::string& line) {
   constexpr std::size_t kKeyWord = 3;
   const std::vector<std::string> last = words_of(text_of(read_file(file).value_or(Bytes())));
   const std::vector<std::string> now = words_of(line);
-  if (last.size() <= kKeyWord) return;
-  const bool is_same = lower_case(last[0]) != lower_case(now[0])
-                           ? last[kKeyWord] == now[kKeyWord]
-                           : std::is_permutation(last.begin() + kKeyWord, last.end(),
-                                                 now.begin() + kKeyWord, now.end());
-  if (is_same) return;
+  if (last.size() <= kKeyWord) return true;
+  if (lower_case(last[0]) != lower_case(now[0])) return last[kKeyWord] == now[kKeyWord];
+  return std::is_permutation(last.begin() + kKeyWord, last.end(), now.begin() + kKeyWord,
+                             now.end());
+}
+
+void require_same_keys(const Path& file, const std::string& line) {
+  if (has_same_keys(file, line)) return;
   throw Error(
       fmt::format("the bridge's keys or its transport's arguments differ from those of its last "
                   "start; restore all of {}, or, if these are the right ones, delete {}",
                   file.parent_path().string(), file.string()));
+}
+
+std::set<Path> files_in(const Path& folder) {
+  std::error_code missing;
+  return {std::filesystem::recursive_directory_iterator(folder, missing), {}};
+}
+
+// Up to 0.4.0 no line was recorded. If such a bridge had to make a key, its backup lacked one. The
+// new key is stored by now, so a note of the refused line keeps later starts from taking it.
+void require_whole_backup(const Path& file, const std::string& line, bool made_key) {
+  const Path refused = Path(file).concat(".new");
+  if (exists(file) || !(made_key || (exists(refused) && has_same_keys(refused, line)))) {
+    std::error_code ignored;
+    return void(remove(refused, ignored));
+  }
+  replace_file(refused, bytes_of(line + "\n"));
+  throw Error(fmt::format(
+      "a file of the bridge's keys was missing, so its users' line may no longer work; restore all "
+      "of {}, or, to start with a new line, rename {} to {}",
+      file.parent_path().string(), refused.string(), file.string()));
+}
+
+// For every spelling of the method, as "METHOD:KEY=VALUE;METHOD:KEY=VALUE".
+std::string read_transport_options(const Arguments& arguments, const std::set<std::string>& names) {
+  std::vector<std::string> options;
+  for (const Setting& given : arguments.all("transport-option")) {
+    const std::string_view pair = trimmed(given.text());
+    if (pair.find('=') == std::string_view::npos || pair.starts_with('=')) {
+      given.fail("give KEY=VALUE, such as iat-mode=1");
+    }
+    for (const std::string& name : names)
+      options.push_back(name + ":" + escape_argument(pair, ":;"));
+  }
+  return fmt::format("{}", fmt::join(options, ";"));
 }
 
 void note_line(const Path& file, const std::string& line) {
@@ -105,6 +141,9 @@ int run_bridge(const Arguments& arguments) {
                     {"SERVER_BINDADDR", fmt::format("{}{}", fmt::join(names, place + ","), place)},
                     // Without one, the transport never tells the bridge a user's address.
                     {"EXTENDED_SERVER_PORT", ""}};
+  if (const std::string given = read_transport_options(arguments, names); !given.empty()) {
+    front.settings["SERVER_TRANSPORT_OPTIONS"] = given;
+  }
 
   Daemon daemon(arguments, "bridge");
   const bool had_key = exists(options.state / "keys" / "node.key");
@@ -115,14 +154,24 @@ int run_bridge(const Arguments& arguments) {
                  transport_folder.string());
   }
   front.settings["ORPORT"] = bridge.endpoint().to_string();
+  const Path line_file = options.state / "keys" / "line";
+  const auto line_of = [&](const Transport::Method& offered) {
+    return std::string(
+        trimmed(fmt::format("{} {} {} {} {}", offered.name, advertised.to_string(),
+                            name_of(options.colour), to_text(bridge.id()), offered.arguments)));
+  };
+  front.is_unchanged = [&](const auto& offered) {
+    return has_same_keys(line_file, line_of(offered));
+  };
+  const std::set<Path> had_files = files_in(transport_folder);
   const Transport transport(daemon.loop(), front);
   const Transport::Method* offered = transport.method(method);
   if (offered == nullptr) throw Error("the transport program has ended");
-  const std::string line(
-      trimmed(fmt::format("{} {} {} {} {}", offered->name, advertised.to_string(),
-                          name_of(options.colour), to_text(bridge.id()), offered->arguments)));
-  require_same_keys(options.state / "keys" / "line", line);
-  note_line(options.state / "keys" / "line", line);
+  const std::string line = line_of(*offered);
+  const bool made_key = !had_key || !std::ranges::includes(had_files, files_in(transport_folder));
+  require_whole_backup(line_file, line, !had_files.empty() && made_key);
+  require_same_keys(line_file, line);
+  note_line(line_file, line);
   daemon.print(line);
   TransportProbe probe(daemon.loop(), transport, method);
   answer_network_status(daemon.control(), bridge.roster());
@@ -157,6 +206,8 @@ Command bridge_command() {
                   {"bandwidth", "RATE", "The most to send, such as 10MB/s or 80Mbit/s"},
                   {"transport", "NAME", "Which of the program's transports to offer",
                    Option::kValue, "obfs4"},
+                  {"transport-option", "KEY=VALUE",
+                   "A setting for that transport, such as iat-mode=1", Option::kList},
                   transport_program_option()},
       .run = run_bridge};
 }

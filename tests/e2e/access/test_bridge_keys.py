@@ -1,9 +1,10 @@
 """A bridge's line lasts as long as its `keys/`."""
 
+import json
 import shutil
 
 import pytest
-from harness import eventually, known_issue, promised, run
+from harness import eventually, run
 
 
 @pytest.fixture
@@ -50,14 +51,35 @@ def test_a_bridge_restored_without_a_key_does_not_start_with_another_line(lab, b
     assert line_after_restart(bridge) == bridge.line
 
 
-@known_issue
-def test_a_bridge_restored_from_release_040_without_a_key_takes_no_other_line(bridge):
+@pytest.mark.parametrize("lost", ["node.key", "transport/obfs4_state.json"])
+def test_a_bridge_restored_from_release_040_without_a_key_takes_no_other_line(lab, bridge, lost):
     keep_only_keys(bridge.state)
+    keys = bridge.state / "keys"
+    (keys / "line").unlink()
+    backup = shutil.move(keys / lost, lab.folder("backup"))
+    for _ in range(2):
+        assert "restore all of" in run(*bridge.command[1:], status=1, timeout=20).stderr
+    shutil.move(backup, keys / lost)
+    assert line_after_restart(bridge) == bridge.line
+
+
+def test_the_line_that_such_a_bridge_refused_can_be_accepted(bridge):
+    keys = bridge.state / "keys"
     for lost in ("line", "transport/obfs4_state.json"):
-        (bridge.state / "keys" / lost).unlink()
-    line = line_after_restart(bridge)
-    with promised():
-        assert line == bridge.line
+        (keys / lost).unlink()
+    assert "line.new" in run(*bridge.command[1:], status=1, timeout=20).stderr
+    (keys / "line.new").rename(keys / "line")
+    assert line_after_restart(bridge) != bridge.line
+
+
+@pytest.mark.parametrize("left", ["half", "other"])
+def test_a_key_that_a_crash_left_spoilt_is_not_used(bridge, left):
+    key = bridge.state / "keys/in-use/transport/obfs4_state.json"
+    text = key.read_text()
+    other = json.dumps(json.loads(text) | {"node-id": "00" * 20})
+    key.write_text(text[:50] if left == "half" else other)
+    assert line_after_restart(bridge) == bridge.line
+    assert "what a crash left" in bridge.log.read_text()
 
 
 def test_a_bridge_that_is_given_another_port_says_that_its_line_has_changed(lab, bridge):

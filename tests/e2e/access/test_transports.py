@@ -1,16 +1,18 @@
 """Pluggable transports that use other parts of the specification than obfs4proxy does."""
 
 import os
+import re
 import shutil
 import signal
 import sys
 
 import pytest
-from harness import eventually, known_issue, promised
+from harness import eventually
 
 # It disguises nothing, and speaks SOCKS4 alone.
 PLAIN = """
 import asyncio, os, socket, sys
+ARGUMENTS = rb"a=1;b=2\\="
 
 async def copy(reader, writer):
     while data := await reader.read(65536):
@@ -27,7 +29,7 @@ async def serve(reader, writer):
 
 async def socks4(reader, writer):
     head = await reader.readexactly(8)
-    assert head[:2] == bytes([4, 1]) and await reader.readuntil(bytes(1)) == b"a=1;b=2" + bytes(1)
+    assert head[:2] == bytes([4, 1]) and await reader.readuntil(bytes(1)) == ARGUMENTS + bytes(1)
     writer.write(bytes([0, 90]) + bytes(6))
     await join(reader, writer, socket.inet_ntoa(head[4:]), int.from_bytes(head[2:4], "big"))
 
@@ -37,7 +39,7 @@ async def main():
     if places := os.environ.get("TOR_PT_SERVER_BINDADDR"):
         place = dict(each.split("-") for each in places.split(","))["Plain"]
         server = await asyncio.start_server(serve, *place.split(":"))
-        print(f"SMETHOD Plain {place} ARGS:a=1,b=2")
+        print(f"SMETHOD Plain {place} ARGS:a=1,b=2" + r"\\=")
         print("SMETHODS DONE", flush=True)
     else:
         assert "Plain" in os.environ["TOR_PT_CLIENT_TRANSPORTS"].split(",")
@@ -152,13 +154,28 @@ def test_a_removal_is_saved_while_the_transport_runs_unless_the_copy_was_emptied
     assert [file.name for file in kept.rglob("*") if file.is_file()] == ["key"]
 
 
-@known_issue
 def test_what_a_transport_has_just_stored_outlasts_the_bridges_crash(lab, network):
-    bridge = scripted_bridge(lab, network, "ls > found", "cat")
+    first = "[ -e key ] || echo old | tee key count restored > spent; found=$(grep . *)"
+    bridge = scripted_bridge(lab, network, first + '; echo "$found" > .found', "cat")
+    kept, in_use = bridge.state / "keys/transport", bridge.state / "keys/in-use/transport"
     bridge.pause()
-    (bridge.state / "keys/in-use/transport/ticket").write_text("late")
+    for name in ("ticket", "count", "restored"):
+        (in_use / name).write_text("late")
+    (in_use / "key").write_text("")
+    (in_use / "spent").unlink()
     bridge.kill()
+    (kept / "restored").write_text("backup")
     bridge.start()
     eventually(bridge.lines, "the bridge's line")
-    with promised():
-        assert "ticket" in (bridge.state / "keys/transport/found").read_text()
+    found = re.findall(r"(?m)^(\w+):(\w+)$", (kept / ".found").read_text(errors="replace"))
+    assert dict(found) == {"ticket": "late", "count": "late", "restored": "backup", "key": "old"}
+
+
+def test_a_bridge_gives_its_transport_options(lab, network):
+    options = ["--transport-option=iat-mode=1", r"--transport-option=url=http://a/?b=c;d\e"]
+    script = lab.folder("transport") / "script"
+    script.write_text(f"printenv TOR_PT_SERVER_TRANSPORT_OPTIONS > {script}.got; exec obfs4proxy")
+    bridge = start_bridge(lab, network, f"--transport-program=sh {script}", *options)
+    assert bridge.lines()[0].endswith(" iat-mode=1")
+    given = script.with_suffix(".got").read_text().strip()
+    assert given == r"obfs4:iat-mode=1;obfs4:url=http\://a/?b\=c\;d\\e"
