@@ -14,7 +14,7 @@ test_packages=(
   lintian python3-websockets torsocks util-linux
 )
 test_packages+=(bindfs microsocks obfs4proxy tinyproxy-bin)
-test_packages+=(aria2 ffmpeg lftp pkgconf rclone wget)
+test_packages+=(aria2 ffmpeg git lftp pkgconf rclone wget)
 sanitizer_packages=(clang-22 libclang-rt-22-dev llvm-22)
 # This clang-tidy skips system headers, where Debian's default one spends most of its time.
 lint_packages=(libbenchmark-dev nettle-dev clang-format clang-tidy-22 flake8 git mypy)

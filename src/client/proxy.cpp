@@ -15,7 +15,8 @@ constexpr Duration kDeliveryPoll = 1s;
 
 class Proxy::Caller {
  public:
-  Caller(Proxy& proxy, std::unique_ptr<Pipe> socket, std::optional<UserId> user)
+  Caller(Proxy& proxy, std::unique_ptr<Pipe> socket, std::optional<UserId> user,
+         std::uint64_t connection)
       : proxy_(proxy),
         user_(user),
         socket_(std::move(socket)),
@@ -24,14 +25,18 @@ class Proxy::Caller {
     socket_->hold(proxy.files_.lend());
     dialect_->use(proxy.books_.try_emplace(user, proxy.options_.next_number).first->second);
     if (proxy.options_.names_for) dialect_->names = proxy.options_.names_for(user);
+    dialect_->reuse.connection = connection;
     dialect_->reuse.scheduler = &proxy.loop_;
     dialect_->reuse.unread_body = proxy.unread_body_;
-    dialect_->reuse.keep = proxy.lifetime_.guard([&proxy, user](std::unique_ptr<Pipe> kept) {
-      const auto next = proxy.callers_.emplace(proxy.callers_.end(), proxy, std::move(kept), user);
-      next->start_again(next);
-    });
+    dialect_->reuse.keep =
+        proxy.lifetime_.guard([&proxy, user, connection](std::unique_ptr<Pipe> kept) {
+          const auto next = proxy.callers_.emplace(proxy.callers_.end(), proxy, std::move(kept),
+                                                   user, connection);
+          next->start_again(next);
+        });
     dialect_->reuse.dismiss = proxy.lifetime_.guard([&proxy, user](std::unique_ptr<Pipe> told) {
-      const auto last = proxy.callers_.emplace(proxy.callers_.end(), proxy, std::move(told), user);
+      const auto last =
+          proxy.callers_.emplace(proxy.callers_.end(), proxy, std::move(told), user, 0);
       last->place_ = last;
       last->linger();
     });
@@ -209,7 +214,8 @@ void Proxy::accept(std::unique_ptr<Socket> socket) {
     if (oldest == callers_.end()) return socket->reset_on_close(true);
     callers_.erase(oldest);
   }
-  const auto caller = callers_.emplace(callers_.end(), *this, pipe_of(std::move(socket)), user);
+  const auto caller =
+      callers_.emplace(callers_.end(), *this, pipe_of(std::move(socket)), user, ++connections_);
   caller->start(caller);
 }
 

@@ -47,6 +47,7 @@ class Proxy {
   Options options_;
   std::map<std::optional<UserId>, AddressBook> books_;
   std::list<Caller> callers_;
+  std::uint64_t connections_ = 0;
   Listener listener_;
   Lifetime lifetime_;
 };

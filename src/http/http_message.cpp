@@ -9,6 +9,8 @@
 #include <algorithm>
 #include <boost/beast/http/basic_parser.hpp>
 #include <boost/beast/http/status.hpp>
+#include <charconv>
+#include <map>
 #include <sstream>
 #include <utility>
 #include <variant>
@@ -86,9 +88,10 @@ class Parser final : public http::basic_parser<IsRequest> {
   void on_header_impl(error_code& error) override {
     in_body_ = true;
     // Such a message has no length on which programs agree.
-    const auto disputed = [](const Header& it) {
+    const auto disputed = [&](const Header& it) {
       return lower_case(it.name) == "transfer-encoding" &&
-             (IsRequest || lower_case(it.value).find("chunked") != std::string::npos);
+             (IsRequest || this->content_length() ||
+              lower_case(it.value).find("chunked") != std::string::npos);
     };
     if (!this->chunked() && std::ranges::any_of(head_.headers, disputed)) {
       error = http::error::bad_transfer_encoding;
@@ -265,13 +268,29 @@ bool HttpMessage::has_undisputed_end() const {
   return state_->head.version == kHttp11 && header("transfer-encoding") == "chunked";
 }
 
+std::optional<std::uint64_t> HttpMessage::forwards_left() const {
+  if (method() != "TRACE" && method() != "OPTIONS") return std::nullopt;
+  const std::string text = header("max-forwards").value_or("");
+  std::uint64_t left = 0;
+  const auto [stop, error] = std::from_chars(text.data(), std::to_address(text.end()), left);
+  return error == std::errc() && stop == std::to_address(text.end()) ? std::optional(left)
+                                                                     : std::nullopt;
+}
+
 std::string HttpMessage::forwarded_headers(Next next) const {
-  const std::set<std::string> named = named_in_connection();
+  std::set<std::string> dropped = named_in_connection();
+  // Each of these goes on once, as one number, however it was repeated or listed.
+  std::map<std::string, std::uint64_t> numbers;
+  if (const auto length = content_length()) numbers["content-length"] = *length;
+  if (const auto left = forwards_left(); left > 0U) numbers["max-forwards"] = *left - 1;
   std::string lines;
   for (const Header& header : state_->head.headers) {
     const std::string name = lower_case(header.name);
-    if (!stays_here(name) && !named.contains(name))
-      lines += header.name + ": " + header.value + "\r\n";
+    if (stays_here(name) || dropped.contains(name)) continue;
+    const bool is_number = numbers.contains(name);
+    lines +=
+        header.name + ": " + (is_number ? std::to_string(numbers[name]) : header.value) + "\r\n";
+    if (is_number) dropped.insert(name);
   }
   if (next == Next::kClose) lines += "Connection: close\r\n";
   if (next == Next::kKeepAlive) lines += "Connection: keep-alive\r\n";

@@ -47,6 +47,8 @@ class HttpMessage {
   bool is_websocket() const;
   // Of a request: whether its sender has said that it would use the connection again.
   bool asks_to_keep_alive() const;
+  // Of a TRACE or OPTIONS: its Max-Forwards. At 0 it must not be passed on.
+  std::optional<std::uint64_t> forwards_left() const;
   // Of a response: whether every program finds its end where this does, with no close to show it.
   bool has_undisputed_end() const;
   // What a message that is passed on says of its connection.

@@ -65,6 +65,8 @@ class Dialect {
     std::weak_ptr<void> unread_body;
     // It has carried one before.
     bool is_kept = false;
+    // The same for all its requests, and for no other connection to this proxy.
+    std::uint64_t connection = 0;
   };
 
   virtual ~Dialect() = default;

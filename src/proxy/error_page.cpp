@@ -77,6 +77,25 @@ std::string bad_request_response() {
   return response_head(kInfo, "", body.size()) + body;
 }
 
+std::string not_forwarded_response() {
+  constexpr FaultInfo kInfo{
+      .name = "not_forwarded", .http_status = 501, .title = "This request ends at the proxy"};
+  const std::string body =
+      page(kInfo, "", paragraph("Its Max-Forwards is 0, and the proxy itself serves nothing."));
+  return response_head(kInfo, "", body.size()) + body;
+}
+
+std::string bad_gateway_response(std::string_view method) {
+  constexpr FaultInfo kInfo{
+      .name = "bad_response", .http_status = 502, .title = "The site's answer cannot be read"};
+  const std::string body =
+      page(kInfo, "",
+           paragraph("The site answered, but not in valid HTTP. This port may be for another "
+                     "protocol, such as HTTPS.") +
+               paragraph("Your request may have taken effect."));
+  return response_head(kInfo, "", body.size()) + (method == "HEAD" ? "" : body);
+}
+
 std::string wrong_port_response() {
   constexpr FaultInfo kInfo{
       .name = "bad_request", .http_status = 400, .title = "This port is a SOCKS proxy"};

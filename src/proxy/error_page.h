@@ -14,9 +14,13 @@ std::string error_response(const Failure& failure, std::string_view method, std:
 std::string redirect_response(std::string_view method, std::string_view url);
 // For something that is not a request to a proxy.
 std::string bad_request_response();
+// And for a TRACE or OPTIONS whose Max-Forwards is 0.
+std::string not_forwarded_response();
 // And for HTTP that was sent to the SOCKS port.
 std::string wrong_port_response();
 // And for a request that was passed on and then lost.
 std::string in_doubt_response(std::string_view method);
+// And for one whose response is not HTTP, or has no sure length.
+std::string bad_gateway_response(std::string_view method);
 
 }  // namespace lh

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/backoff.h"
+#include "proxy/error_page.h"
 
 namespace lh {
 namespace {
@@ -105,12 +106,16 @@ Transfer HttpExchange::write(ByteSpan bytes) {
   }
   // Frames that came before the service had agreed would be missing.
   const bool has_gap = websocket_ && has_dropped_;
+  if (response_.stage() == Stage::kMalformed && !has_answered_) {
+    if_unanswered_ = copy_of(bytes_of(bad_gateway_response(request_.method())));
+  }
   if (response_.stage() == Stage::kMalformed || has_gap) return {Transfer::kFailed};
   while (const std::size_t judged = to_application_.size() - response_.unjudged()) {
     const Transfer put = application_->write(ByteSpan(to_application_).first(judged));
     if (put.status != Transfer::kDone) return put;
     drop_front(to_application_, put.size);
-    if (response_.stage() != Stage::kHead) if_unanswered_.clear();
+    has_answered_ = response_.stage() != Stage::kHead;
+    if (has_answered_) if_unanswered_.clear();
   }
   if (response_.stage() == Stage::kComplete && !websocket_ && !shut_) end_response();
   const std::size_t size = std::min(taken_, bytes.size());
@@ -129,8 +134,8 @@ void HttpExchange::translate(ByteSpan rest) {
       websocket_ = next == Next::kWebSocket;
       if (next != Next::kKeepAlive) reuse_.keep = nullptr;
       append(to_application_,
-             bytes_of(fmt::format("{} {} {}\r\n{}", response_.version(), response_.status(),
-                                  response_.text(), response_.forwarded_headers(next))));
+             bytes_of(fmt::format("HTTP/1.1 {} {}\r\n{}", response_.status(), response_.text(),
+                                  response_.forwarded_headers(next))));
     }
     rest = rest.subspan(used);
     if (response_.stage() == Stage::kComplete && interim(response_)) {

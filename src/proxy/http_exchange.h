@@ -61,6 +61,8 @@ class HttpExchange final : public Pipe {
   // is, so that a stream cannot finish cleanly with some of it left here.
   Bytes to_application_;
   std::size_t taken_ = 0;
+  // Some of the final response has been written, so no page of ours can take its place.
+  bool has_answered_ = false;
   bool websocket_ = false;
   // Bytes that followed the request.
   bool has_dropped_ = false;

@@ -8,6 +8,7 @@
 #include "crypto/text.h"
 #include "proxy/error_page.h"
 #include "proxy/http_exchange.h"
+#include "wire/codec.h"
 
 namespace lh {
 namespace {
@@ -25,11 +26,12 @@ Dialect::Step HttpProxy::read(Bytes& input) {
   const bool malformed = request_.stage() == HttpMessage::Stage::kMalformed;
   const auto port = malformed ? std::nullopt : read_target();
   if (!port) return {.reply = copy_of(bytes_of(bad_request_response())), .refused = true};
+  if (request_.forwards_left() == 0U) {
+    return {.reply = copy_of(bytes_of(not_forwarded_response())), .refused = true};
+  }
   if (auto wait = names.wait_for(host_)) return {.wait = std::move(wait)};
 
-  const auto credentials = request_.header("proxy-authorization");
-  const Digest identity = credentials ? hash("http identity", {bytes_of(*credentials)}) : Digest{};
-  const auto destination = destination_of(identity, host_, *port, names.resolve);
+  const auto destination = destination_of(identity(), host_, *port, names.resolve);
   if (const auto* failure = std::get_if<Failure>(&destination)) {
     return {.reply = refusal(*failure), .refused = true};
   }
@@ -39,6 +41,17 @@ Dialect::Step HttpProxy::read(Bytes& input) {
     return {.reply = copy_of(bytes_of(redirect_response(request_.method(), url))), .refused = true};
   }
   return {.destination = std::get<Destination>(destination)};
+}
+
+// git, and curl with --proxy-anyauth, keep their credentials until a 407, which would fail every
+// program that has none. So each of their connections is taken to have credentials of its own.
+Digest HttpProxy::identity() const {
+  if (const auto credentials = request_.header("proxy-authorization")) {
+    return hash("http identity", {bytes_of(*credentials)});
+  }
+  const std::string agent = request_.header("user-agent").value_or("");
+  if (!agent.starts_with("git/") && !agent.starts_with("curl/")) return {};
+  return hash("http connection", {wire::encode(reuse.connection)});
 }
 
 std::optional<std::uint16_t> HttpProxy::read_target() {
@@ -69,7 +82,8 @@ std::optional<std::uint16_t> HttpProxy::read_target() {
   port_and_path_ = std::string(authority.substr(host_.size())).append(path);
   std::string_view front = path.starts_with('/') ? "" : "/";
   if (path.empty() && request_.method() == "OPTIONS") front = "*";
-  // The URL names the service, whatever the application's own Host header says.
+  // The URL names the service, whatever the application's own Host header says. HTTP/1.0 stays, or
+  // the service could answer in chunks, which pass as they are.
   opening_ = fmt::format("{} {}{} {}\r\nHost: {}\r\n", request_.method(), front, path,
                          request_.version(), authority);
   return port;

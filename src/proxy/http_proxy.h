@@ -25,6 +25,7 @@ class HttpProxy : public Dialect {
  private:
   bool tunnelling() const { return request_.method() == "CONNECT"; }
   bool is_safe() const { return request_.method() == "GET" || request_.method() == "HEAD"; }
+  Digest identity() const;
   std::string head() const;
   // Fills in what follows, and returns the port. Nothing if the target is not one for a proxy.
   std::optional<std::uint16_t> read_target();

@@ -14,6 +14,7 @@ constexpr std::uint8_t kNoMethod = 0xff;
 constexpr std::uint8_t kSucceeded = 0;
 constexpr std::uint8_t kGeneralFailure = 1;
 constexpr std::uint8_t kCommandNotSupported = 7;
+constexpr std::uint8_t kAddressTypeNotSupported = 8;
 constexpr std::uint8_t kResolve = 0xf0;
 constexpr std::uint8_t kOldVersion = 4;
 constexpr std::uint8_t kOldGranted = 0x5a;
@@ -117,7 +118,10 @@ bool Socks::read_request(wire::Reader& in, Step& step) {
     if (!in.get(address) || !in.get(port)) return false;
     return aim(step, name_at(address), port);
   }
-  if (address_type != socks5::kName) return refuse(step, refusal({Fault::kNotLantern}));
+  if (address_type == socks5::kIpv4 || address_type == socks5::kIpv6) {
+    return refuse(step, refusal({Fault::kNotLantern}));
+  }
+  if (address_type != socks5::kName) return refuse(step, reply_with(kAddressTypeNotSupported));
   ByteSpan name;
   if (!get_counted(in, name) || !in.get(port)) return false;
   // torsocks sends an address as text.

@@ -18,3 +18,18 @@
 
 **Test.** `HttpProxy.TakesABlankLineAnEmptyPortAndOptionsForAWholeServer`, `HttpProxy.ASpaceBeforeAColonIsRemovedFromAResponseBeforeItIsJudged`, and
 `test_share_downloaders.py::test_whole_urls_conditions_and_a_range_on_head_are_taken_as_http_says`.
+
+## In 0.5.0
+
+| Message | Got | Gets now | Rule |
+|---|---|---|---|
+| A response with `Transfer-Encoding: gzip` and `Content-Length` | Both, cut at that length | 502 | RFC 9112 6.3 |
+| `Content-Length: 2, 2`, or two such fields | As it came | One number | RFC 9110 8.6 |
+| A response that is not valid HTTP | A reset, or `in_doubt` | 502 `bad_response`, unless some of it has been passed on | RFC 9112 6.3 |
+| A response of HTTP/1.0 | That version | HTTP/1.1 | RFC 9112 2.3 |
+| `Max-Forwards` on `TRACE` or `OPTIONS` | As it came | One less. At 0, a 501, as Squid gives | RFC 9110 7.6.2 |
+| An unknown type of address in SOCKS5 | `02` | `08` | RFC 1928 6 |
+
+The rules on both fields together, the version, `Max-Forwards` and `08` were read as public sources quote them, the first in RFC 7230's words and the third in RFC 2616's. The other two are from memory.
+
+**What stays.** A request of HTTP/1.0 keeps its version, on purpose. As HTTP/1.1 it could draw chunks and interim responses, which the proxy would then have to undo.

@@ -34,7 +34,8 @@ def test_a_returning_visitor_is_served_by_the_host_that_replaced_a_silent_one(la
     network = lab.network(authorities=1)
     first = lab.host(network, {80: lab.site({"/": b"first"}, unix=True)}, prefix=line.prefix)
     client, url = lab.client(network), f"http://{first.address}/"
-    assert client.curl(url, http=True).stdout == b"first"
+    login = "--proxy-user", "ann:x"
+    assert client.curl(url, *login, http=True).stdout == b"first"
     eventually(lambda: client.status()["idle_sessions"] == 1, "the session to rest")
     # A stream's last acknowledgements would find the loss out.
     time.sleep(2)
@@ -46,7 +47,7 @@ def test_a_returning_visitor_is_served_by_the_host_that_replaced_a_silent_one(la
     port = f"--port=80={lab.site({'/': b'second'}).target}"
     second = lab.daemon("serve", "--network", network.file, port, "--take-over", folder=folder)
     eventually(lambda: second.lines() and time.monotonic() > left + 12, "the take-over")
-    assert client.curl(url, http=True).stdout == b"second"
+    assert client.curl(url, *login, http=True).stdout == b"second"
 
 
 def test_a_connection_on_an_open_session_has_its_error_by_30_seconds(lab):

@@ -11,7 +11,6 @@ from contextlib import closing, suppress
 import pytest
 from harness.backends import echo
 from harness.clocks import wrong_by
-from harness.known import known_issue, promised
 from harness.program import PATIENCE, eventually, run
 from harness.socks import SocksError, read_all, read_exactly
 
@@ -205,19 +204,22 @@ def test_credentials_share_nothing_and_one_identity_shares_a_visit(lab, network,
     with ThreadPoolExecutor(12) as pool:
         list(pool.map(chat, 4 * [None, "ann", "bob"]))
     client.curl(f"http://{address}/", "--proxy-user", "cy:x", http=True)
-    client.curl(f"http://{address}/", http=True)
+    client.curl(f"http://{address}/", "--user-agent", "Mozilla/5.0", http=True)
     assert counts(client)["visits"] == client.status()["cached_descriptors"] == 4
     assert counts(client)["lookups"] >= 4
 
 
-@known_issue
 def test_credentials_that_await_a_challenge_share_nothing(lab, network, address):
     client = lab.client(network)
+    url = f"http://{address}/"
     for user in ("ann", "bob"):
         login = ["--proxy-anyauth", "--proxy-user", f"{user}:x"]
-        assert client.curl(f"http://{address}/", *login, http=True).stdout == b"hello"
-    with promised():
-        assert client.status()["cached_descriptors"] == 2
+        assert client.curl(url, url, *login, http=True).stdout == b"hello" * 2
+    assert client.status()["cached_descriptors"] == 2
+    for user in ("ann:x@", "bob:x@", ""):
+        git = ["git", "-c", f"http.proxy=http://{user}127.0.0.1:{client.http_port}"]
+        subprocess.run([*git, "ls-remote", url], capture_output=True, timeout=PATIENCE)
+    assert client.status()["cached_descriptors"] == 5
 
 
 def test_throwaway_credentials_do_not_push_out_a_used_session(lab, network, address):

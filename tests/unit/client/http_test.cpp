@@ -123,7 +123,8 @@ TEST(HttpProxy, AConnectionIsKeptIfTheApplicationAsksAndStillGetsOneResponse) {
         exchange(head("GET", kKeepAlive),
                  fmt::format("{}Connection: close\r\n\r\n{}{}", front, body, forged));
     EXPECT_THAT(got.to_service, EndsWith(".lantern\r\nConnection: close\r\n\r\n"));
-    EXPECT_EQ(got.to_application, fmt::format("{}Connection: keep-alive\r\n\r\n{}", front, body));
+    EXPECT_EQ(got.to_application,
+              fmt::format("HTTP/1.1{}Connection: keep-alive\r\n\r\n{}", front.substr(8), body));
     EXPECT_TRUE(got.kept && !got.shut);
   }
 }
@@ -178,6 +179,33 @@ TEST_F(HttpEnding, ALostRequestThatItsProgramWouldRepeatIsInDoubt) {
     EXPECT_EQ(told.ends_with("\r\n\r\n"), request.starts_with("HEAD"));
     EXPECT_TRUE(dismissed);
   }
+}
+
+TEST_F(HttpEnding, AResponseWithNoSureLengthBecomesABadGateway) {
+  for (const std::string response :
+       {"SSH-2.0-server\r\n",
+        "HTTP/1.1 200 OK\r\nTransfer-Encoding: gzip\r\nContent-Length: 2\r\n\r\nhi there",
+        "HTTP/1.1 200 OK\r\nContent-Length: 2\r\nTransfer-Encoding: gzip\r\n\r\nhi there",
+        "HTTP/1.1 200 OK\r\nContent-Length: 1, 2\r\n\r\nhi",
+        "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\nnonsense\r\n"}) {
+    for (const std::string method : {"GET", "POST"}) {
+      send(head(method));
+      EXPECT_EQ(pipe->write(bytes_of(response)).status, Transfer::kFailed) << response;
+      pipe.reset();
+      EXPECT_THAT(told, StartsWith("HTTP/1.1 502 ")) << response;
+      EXPECT_THAT(told, HasSubstr("\r\nLanternhouse-Error: bad_response\r\n"));
+      EXPECT_TRUE(dismissed);
+    }
+  }
+}
+
+TEST_F(HttpEnding, AResponseThatBreaksItsFramingOnceItHasBegunIsReset) {
+  send(head("GET"));
+  pipe->write(bytes_of("HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n"));
+  EXPECT_EQ(pipe->write(bytes_of("nonsense\r\n")).status, Transfer::kFailed);
+  pipe.reset();
+  EXPECT_THAT(told, Not(HasSubstr("502")));
+  EXPECT_FALSE(dismissed);
 }
 
 TEST_F(HttpEnding, OnlyASuccessIsResetIfTheRestOfItsRequestIsLost) {
@@ -279,7 +307,7 @@ TEST(HttpProxy, PassesInterimResponsesAndBodiesWithoutALength) {
   const Exchanged got =
       exchange(head("GET"), "HTTP/1.1 100 Continue\r\n\r\nHTTP/1.0 200 OK\r\n\r\nso far");
   EXPECT_EQ(got.to_application,
-            "HTTP/1.1 100 Continue\r\n\r\nHTTP/1.0 200 OK\r\nConnection: close\r\n\r\nso far");
+            "HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 200 OK\r\nConnection: close\r\n\r\nso far");
   EXPECT_FALSE(got.shut);
 }
 
@@ -289,6 +317,45 @@ TEST(HttpProxy, BrokenFramingFailsTheStream) {
       exchange(head("GET"), "HTTP/1.1 200 OK\r\nContent-Length : 1\r\nContent-Length: 2\r\n\r\nx")
           .failed);
   EXPECT_TRUE(exchange(head("POST", "Transfer-Encoding: chunked\r\n") + "nonsense\r\n").failed);
+}
+
+TEST(HttpProxy, ARepeatedLengthGoesOnAsOneNumber) {
+  const std::string once = "\r\nContent-Length: 2\r\nConnection: close\r\n\r\nhi";
+  for (const std::string fields :
+       {"Content-Length: 2, 2\r\n", "Content-Length: 2\r\ncontent-length: 02\r\n"}) {
+    const Exchanged got =
+        exchange(head("POST", fields) + "hi", "HTTP/1.1 200 OK\r\n" + fields + "\r\nhi");
+    EXPECT_THAT(got.to_service, EndsWith(".lantern" + once));
+    EXPECT_EQ(got.to_application, "HTTP/1.1 200 OK" + once);
+  }
+}
+
+TEST(HttpProxy, CountsDownMaxForwardsForTraceAndOptions) {
+  for (const std::string method : {"TRACE", "OPTIONS"}) {
+    EXPECT_THAT(exchange(head(method, "Max-Forwards: 1\r\n")).to_service,
+                HasSubstr("\r\nMax-Forwards: 0\r\n"));
+    const Heard last = hear(head(method, "Max-Forwards: 0\r\n"));
+    EXPECT_FALSE(last.destination);
+    EXPECT_THAT(last.reply, StartsWith("HTTP/1.1 501"));
+  }
+  EXPECT_THAT(exchange(head("GET", "Max-Forwards: 0\r\n")).to_service,
+              HasSubstr("\r\nMax-Forwards: 0\r\n"));
+}
+
+TEST(HttpProxy, AProgramThatMayKeepBackItsCredentialsSharesOnlyWithinItsConnection) {
+  const auto visitor = [](const std::string& headers, std::uint64_t connection) {
+    HttpProxy proxy;
+    proxy.reuse.connection = connection;
+    return feed(proxy, head("GET", headers)).destination.value().visitor;
+  };
+  for (const std::string agent : {"User-Agent: git/2.39.5\r\n", "User-Agent: curl/8.5.0\r\n"}) {
+    EXPECT_EQ(visitor(agent, 1), visitor(agent, 1));
+    EXPECT_NE(visitor(agent, 1), visitor(agent, 2));
+    EXPECT_NE(visitor(agent, 1), visitor("", 1));
+    const std::string login = agent + "Proxy-Authorization: Basic a\r\n";
+    EXPECT_EQ(visitor(login, 1), visitor(login, 2));
+  }
+  EXPECT_EQ(visitor("User-Agent: Mozilla/5.0\r\n", 1), visitor("", 2));
 }
 
 TEST(HttpProxy, DropsFieldsNamedInConnectionButNotTheFraming) {

@@ -68,6 +68,11 @@ TEST(Socks, EachPairOfCredentialsIsItsOwnIdentity) {
   EXPECT_EQ(identity(login("ab", "c")), identity(login("ab", "c")));
 }
 
+TEST(Socks, AnUnknownTypeOfAddressIsNotSupported) {
+  EXPECT_EQ(refusal_code("\5\1\0\2"s), 8);
+  EXPECT_EQ(refusal_code("\5\1\0\5"s), 8);
+}
+
 TEST(Socks, RefusesAllButLanternAddresses) {
   EXPECT_EQ(refusal_code(request("example.test")), 2);
   EXPECT_EQ(refusal_code(request("127.0.0.1")), 2);
