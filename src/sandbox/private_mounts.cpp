@@ -41,6 +41,20 @@ std::string name_sources() {
 
 bool is_hidden(const Path& path) { return path.string().starts_with("/run/"); }
 
+// A daemon or the program may have put a link there, to be shown something else.
+FileDescriptor open_without_links(int folder, const Path& path) {
+  const open_how how{.flags = O_PATH, .resolve = RESOLVE_NO_SYMLINKS};
+  return FileDescriptor(
+      static_cast<int>(syscall(SYS_openat2, folder, path.c_str(), &how, sizeof how)));
+}
+
+// The program can write ssh's settings, so nothing may be copied in that it could not read there.
+FileDescriptor open_if_shown(const Path& canonical) {
+  const Path top = canonical.relative_path().empty() ? Path() : *canonical.relative_path().begin();
+  if (top == "run" || top == "proc" || top == "sys") return FileDescriptor();
+  return open_without_links(AT_FDCWD, canonical);
+}
+
 // Files of the machine, and what the program reads in their place.
 std::map<Path, std::string> substitutes() {
   std::map<Path, std::string> files{
@@ -54,21 +68,12 @@ std::map<Path, std::string> substitutes() {
        "attempts:5\n"}};
   if (geteuid() == 0) return files;
   // For other users root's files seem to be nobody's inside, and ssh refuses to include such a one.
-  for (const auto& [path, text] : included_ssh_settings()) {
-    if (!is_hidden(path)) files.emplace(path, text);
-  }
+  files.merge(included_ssh_settings(open_if_shown));
   return files;
 }
 
 Path substitute_for(const Path& file) {
   return "/run/lanternhouse-" + file.relative_path().string();
-}
-
-// A daemon or the program may have put a link there, to be shown something else.
-FileDescriptor open_without_links(int folder, const Path& path) {
-  const open_how how{.flags = O_PATH, .resolve = RESOLVE_NO_SYMLINKS};
-  return FileDescriptor(
-      static_cast<int>(syscall(SYS_openat2, folder, path.c_str(), &how, sizeof how)));
 }
 
 FileDescriptor copy_of_mounts(const FileDescriptor& source) {

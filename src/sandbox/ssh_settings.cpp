@@ -1,11 +1,13 @@
 #include "sandbox/ssh_settings.h"
 
 #include <glob.h>
+#include <pwd.h>
 #include <sys/stat.h>
 
 #include <algorithm>
 #include <fstream>
 #include <iomanip>
+#include <set>
 #include <sstream>
 #include <vector>
 
@@ -16,28 +18,19 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr off_t kLongestFile = 1 << 20;
+
 std::vector<fs::path> matches_of(const fs::path& pattern) {
   glob_t found{};
-  glob(pattern.c_str(), 0, nullptr, &found);
+  glob(pattern.c_str(), GLOB_TILDE, nullptr, &found);
   std::vector<fs::path> paths(found.gl_pathc);
   std::copy_n(found.gl_pathv, paths.size(), paths.begin());
   globfree(&found);
   return paths;
 }
 
-// Or a program could leave a link there, and be shown the machine's /proc at its next start.
-bool is_roots_alone(const fs::path& path) {
-  fs::path at;
-  return std::ranges::all_of(path, [&](const fs::path& part) {
-    struct stat info {};
-    at /= part;
-    return stat(at.c_str(), &info) == 0 && info.st_uid == 0 &&
-           (info.st_mode & (S_IWGRP | S_IWOTH)) == 0;
-  });
-}
-
-void add_includes(const fs::path& path, std::vector<std::string>& patterns) {
-  std::ifstream file(path);
+void add_includes(const std::string& text, std::vector<std::string>& patterns) {
+  std::istringstream file(text);
   for (std::string line; std::getline(file, line);) {
     std::ranges::replace(line, '=', ' ');
     std::istringstream words(line);
@@ -47,23 +40,39 @@ void add_includes(const fs::path& path, std::vector<std::string>& patterns) {
   }
 }
 
+// Relative patterns are in `folder`, whichever file has them.
+void follow(const fs::path& folder, std::vector<std::string> patterns,
+            const std::function<FileDescriptor(const Path&)>& open,
+            std::map<Path, std::string>& files) {
+  std::set<fs::path> seen;
+  for (std::size_t next = 0; next < patterns.size(); ++next) {
+    const fs::path pattern = patterns[next];
+    for (const fs::path& match :
+         matches_of(patterns[next].starts_with('~') ? pattern : folder / pattern)) {
+      std::error_code error;
+      const fs::path path = canonical(match, error);
+      if (error || !seen.insert(path).second) continue;
+      const FileDescriptor found = open(path);
+      struct stat info {};
+      if (fstat(found.get(), &info) != 0 || !S_ISREG(info.st_mode) || info.st_size > kLongestFile)
+        continue;
+      std::ifstream file("/proc/self/fd/" + std::to_string(found.get()));
+      const std::string text{std::istreambuf_iterator<char>(file), {}};
+      if (file && info.st_uid == 0) files[path] = text;
+      add_includes(text, patterns);
+    }
+  }
+}
+
 }  // namespace
 
-std::map<fs::path, std::string> included_ssh_settings() {
-  const fs::path folder = "/etc/ssh";
-  std::vector<std::string> patterns{"ssh_config.d/*"};
-  add_includes(folder / "ssh_config", patterns);
-  std::map<fs::path, std::string> files;
-  for (std::size_t next = 0; next < patterns.size(); ++next) {
-    for (const fs::path& match : matches_of(folder / patterns[next])) {
-      std::error_code error;
-      if (!is_roots_alone(match) || !is_regular_file(match, error)) continue;
-      const fs::path path = canonical(match.parent_path(), error) / match.filename();
-      std::ifstream file(match);
-      if (error || !file || files.contains(path)) continue;
-      files[path].assign(std::istreambuf_iterator(file), {});
-      add_includes(path, patterns);
-    }
+std::map<Path, std::string> included_ssh_settings(
+    const std::function<FileDescriptor(const Path&)>& open) {
+  std::map<Path, std::string> files;
+  follow("/etc/ssh", {"ssh_config", "ssh_config.d/*"}, open, files);
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): no other thread looks up users.
+  if (const passwd* user = getpwuid(geteuid())) {
+    follow("~/.ssh", {Path(user->pw_dir) / ".ssh/config"}, open, files);
   }
   return files;
 }

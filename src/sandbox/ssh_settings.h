@@ -1,13 +1,17 @@
 #pragma once
 
-#include <filesystem>
+#include <functional>
 #include <map>
 #include <string>
 
+#include "base/file_descriptor.h"
+#include "base/files.h"
+
 namespace lh {
 
-// The files that the machine's settings of `ssh` include, with their text. Only those count that
-// root alone can have put there. No path has a link before its last part.
-std::map<std::filesystem::path, std::string> included_ssh_settings();
+// The text of each file of root's that the machine's or the user's settings for ssh include, by its
+// canonical path. Only what `open` gives for such a path is read.
+std::map<Path, std::string> included_ssh_settings(
+    const std::function<FileDescriptor(const Path&)>& open);
 
 }  // namespace lh

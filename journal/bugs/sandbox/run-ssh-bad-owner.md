@@ -8,7 +8,9 @@
 
 **Fix.** They are covered with the user's own copies. So is all that `/etc/ssh/ssh_config` and those files include, wherever it is.
 
-**Left.** Only paths that root alone controls are followed. A program inside can write `~/.ssh/config` or leave a link, and its next start would then copy in a hidden file, such as `/etc/hostname`.
-So `test_ssh_accepts_a_file_of_roots_that_only_the_users_settings_include` is expected to fail.
+**The user's own settings.** 0.4.1 followed only paths that root alone controls, since a program inside can write `~/.ssh/config` or leave a link, and its next start would copy in a hidden file.
+Now it matters not who names a file. Each is covered at its canonical path, with its own text, and only if that path is outside `/run`, `/proc` and `/sys`, has no substitute, and opens with no link. So a copy shows nothing that the program could not read.
 
-**Test.** `test_run_hides_machine.py::test_ssh_accepts_the_machines_settings`, and the two tests after it.
+**Cost.** A setting that links into `/run` is now missing inside, like all else there.
+
+**Test.** `test_run_hides_machine.py::test_ssh_accepts_the_machines_settings`, and the four tests after it.

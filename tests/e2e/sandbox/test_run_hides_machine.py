@@ -9,7 +9,6 @@ from pathlib import Path
 import pytest
 from harness import PATIENCE, echo, eventually
 from harness.enclosed import Talk, as_user, client_of, inside, needs_root, python
-from harness.known import known_issue, promised
 
 pytestmark = needs_root
 OWNER = 4001
@@ -148,13 +147,31 @@ def test_a_link_that_the_user_left_among_sshs_settings_shows_nothing_hidden(star
     assert start("--", *SHELL).ask("cat /etc/own/link") == "localhost"
 
 
-@known_issue
+def give_the_user_settings_for_ssh(machine, text):
+    machine.shell(
+        f"""echo owner:x:{OWNER}:{OWNER}::/etc/home:/bin/sh >> /etc/passwd
+        mkdir -p /etc/home/.ssh; cd /etc/home; echo '{text}' > .ssh/config; chown -R {OWNER} ."""
+    )
+    machine.prefix.append("HOME=/etc/home")
+
+
 @pytest.mark.parametrize("start", ["user"], indirect=True)
 def test_ssh_accepts_a_file_of_roots_that_only_the_users_settings_include(start):
     start.machine.shell("echo Port 2 > /etc/team.conf")
-    owner = start("--", *SHELL).ask("stat -c %u /etc/team.conf")
-    with promised():
-        assert int(owner) in (0, OWNER)
+    give_the_user_settings_for_ssh(start.machine, "Include /etc/team.conf roots")
+    start.machine.shell("echo User ann > /etc/home/.ssh/roots")
+    shell = start("--", *SHELL)
+    assert shell.ask("ssh -TG host | grep -E '^(user|port) '") == "user ann port 2"
+    assert shell.ask("echo Port 3 >> /etc/home/.ssh/config") == ""
+    assert (start.machine.root / "etc/home/.ssh/config").read_text().endswith("Port 3\n")
+
+
+@pytest.mark.parametrize("start", ["user"], indirect=True)
+def test_what_the_users_settings_for_ssh_include_shows_nothing_hidden(start):
+    start.machine.shell("echo tips1 > /run/name; ln -s /run/name /etc/linked")
+    hidden = "/etc/hostname /proc/sys/kernel/hostname /run/name /etc/linked"
+    give_the_user_settings_for_ssh(start.machine, "Include " + hidden)
+    assert start("--", *SHELL).ask(f"grep -rs tips1 {hidden} /run") == ""
 
 
 def test_pam_can_tell_that_it_is_in_a_user_namespace(client):
