@@ -51,6 +51,8 @@ to the port is listed under another address, so it would hang. That harms more u
 No event comes with it, so even a sleeping client would still poll. A dial that met another listener had the same state, options and counts of segments as a simultaneous open. After a stall of 0.15 s, the second look named 0 of 30 callers.
 So this design can make the loss rarer, but ends it only by risking the owner's keys.
 
+**Again for 0.5.0.** No new way was found. A process that only accepts and names callers would pass the test, which pauses just the forward. But it would need a processor within the same 40 ms, and the forward already does nothing else.
+
 **Done.** A forward says as it starts if this system cannot name a closed caller.
 
 **Test.** `test_local_users.py::test_a_forward_says_at_its_start_if_it_cannot_name_a_closed_caller`, and `test_local_users.py::test_a_forward_knows_who_closed_where_the_kernel_does_not_say`, an expected failure.

@@ -28,4 +28,14 @@ From another machine, a close with bytes unread sends the same reset, so calling
 A capture on loopback, with 4 and with 20,000 bytes, shows the same flags, acknowledgement and window in every packet of both cases.
 Each is an expected failure: `test_a_read_and_a_reset_are_no_loss_on_another_machine` and `test_a_read_and_a_reset_are_no_loss_behind_a_published_unix_socket`.
 
+**Why the first passed twice.** The host reports "unseen" once it sees the bytes acknowledged, and a loss if it sees the reset first. The test raced the two. With 0.4.1, and a backend in another namespace, 8 runs each:
+
+| The reset follows the bytes by | Read: exits with 1 | Unread: exits with 1 |
+|---|---|---|
+| Nothing | 2 | 1 |
+| 2, 20 or 100 ms | 0 | 0 |
+
+All others exited 121. So the false error needs a reset that comes before the acknowledgement is seen. That is usual in the middle of a conversation, where the kernel puts acknowledgements off, and the test now has it do so.
+Such bytes are unconfirmed, like those sent to a server that had already closed. To call both a doubt would hide a real loss behind a status that scripts are told to accept, so it stays.
+
 **Test.** `test_run_losses.py::test_run_is_in_doubt_if_a_service_reads_its_last_message_and_resets`, `SocketPipe.ReadingIsClaimedOnlyWhereItWasSeen`.

@@ -32,7 +32,7 @@ and the repeat must begin after the close and be confirmed itself.
 
 Under TLS, a retry on a connection that was already open still exited 1. There a request of just the same size now counts, less any closing alert. So another request of that size makes a loss a doubt too.
 
-**Left.** A retry of another size there, as HTTP/2's can be, exits 1. Its first try really was lost, and to count any record as a repeat would hide most losses.
+**Left.** A retry of another size there, as HTTP/2's can be, exits 1. Its first try really was lost, and to count any record as a repeat would hide most losses. 0.5.0 has no new idea for it.
 `test_a_shorter_tls_retry_on_an_open_connection_is_a_doubt` is expected to fail.
 
 **Test.** `test_run_retries.py::test_a_retry_is_known_by_its_bytes`, `test_run_is_in_doubt_if_its_program_repeats_a_request_that_met_a_close`, `test_a_later_request_does_not_make_up_for_lost_ones`

@@ -33,7 +33,7 @@ the keys from `less` in a pipeline, and swallows what is typed ahead. Ctrl-Z and
 
 **Cost.** Only for an ordinary user at a terminal: a turn of `run`'s loop for each change of job, and no program inside can intercept system calls itself, since the kernel allows one such
 listener. For the same reason `dash` still exits with 2 in a container whose manager has one.
-A filter without a listener cannot stand in, since the group is behind a pointer, which no filter can follow. `test_dash_exits_with_its_own_status_where_calls_are_already_intercepted` is expected to fail.
+A filter without a listener cannot stand in, since the group is behind a pointer, which no filter can follow. 0.5.0 has no new idea for it. `test_dash_exits_with_its_own_status_where_calls_are_already_intercepted` is expected to fail.
 
 **Test.** `test_enclosure_surroundings.py::test_the_caller_has_its_terminal_after_an_interactive_shell`, and
 the four tests after it.

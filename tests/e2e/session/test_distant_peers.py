@@ -89,11 +89,15 @@ with socket.create_connection(("{backend.address}", 7)) as stream:
 
 @known_issue
 def test_a_read_and_a_reset_are_no_loss_on_another_machine(lab, internet):
+    """Its kernel puts off the acknowledgement. A host that sees that first reports a doubt."""
     network = lab.network(relays=12, authorities=1)
     backend, client = Distant(lab, internet, network), lab.client(network)
-    program = [sys.executable, "-uc", SEND_AND_END, backend.address, 8]
+    after_greeting = SEND_AND_END.replace("s.sendall", "s.recv(1); s.sendall")
+    program = [sys.executable, "-uc", after_greeting, backend.address, 8]
     process = command(lab, client, "run", "--", *program)
     with backend.accept() as stream:
+        stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, 0)
+        stream.sendall(b"!")
         stream.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
         read_exactly(stream, 8)
     status = process.wait(PATIENCE)
