@@ -204,16 +204,9 @@ bool is_listening(int diagnostics, const Endpoint& address) {
   return find_socket(diagnostics, address, {}).has_value();
 }
 
-std::optional<std::size_t> backlog_room(int diagnostics, const Endpoint& address) {
-  const auto found = find_socket(diagnostics, address, {});
-  if (!found) return std::nullopt;
-  const std::size_t most = std::size_t{found->idiag_wqueue} + 1;
-  return most - std::min<std::size_t>(most, found->idiag_rqueue);
-}
-
-bool is_half_open(int diagnostics, const Endpoint& local, const Endpoint& remote) {
-  const auto found = find_socket(diagnostics, local, remote);
-  return found && found->idiag_state == TCP_SYN_RECV;
+bool is_backlog_full(int diagnostics, const Endpoint& address, const Endpoint& caller) {
+  const auto found = find_socket(diagnostics, address, caller);
+  return found && found->idiag_state == TCP_LISTEN && found->idiag_rqueue > found->idiag_wqueue;
 }
 
 std::optional<UserId> user_at(const Endpoint& local, const Endpoint& remote) {

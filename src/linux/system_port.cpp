@@ -31,7 +31,7 @@ ino_t inode_at(const Path& path) {
   return !path.empty() && lstat(path.c_str(), &facts) == 0 ? facts.st_ino : 0;
 }
 
-bool bind_and_listen(int opened, const SocketAddress& address) {
+bool bind_to(int opened, const SocketAddress& address) {
   if (opened < 0) return false;
   const RawAddress raw(address);
   if (raw.family() == AF_UNIX) {
@@ -41,7 +41,19 @@ bool bind_and_listen(int opened, const SocketAddress& address) {
     set_stream_options(opened);  // Accepted sockets inherit them.
     if (raw.family() == AF_INET6) set_option(opened, IPPROTO_IPV6, IPV6_V6ONLY, 1);
   }
-  return raw.apply(bind, opened) && ::listen(opened, SOMAXCONN) == 0;
+  return raw.apply(bind, opened);
+}
+
+bool bind_and_listen(int opened, const SocketAddress& address) {
+  return bind_to(opened, address) && ::listen(opened, SOMAXCONN) == 0;
+}
+
+// Only listening takes a TCP port from others who set SO_REUSEADDR. So that nobody is answered
+// meanwhile, it drops packets below a hop count that no caller starts with.
+bool bind_and_hold(int opened, const SocketAddress& address) {
+  if (std::holds_alternative<Path>(address)) return bind_to(opened, address);
+  set_option(opened, IPPROTO_IP, IP_MINTTL, UINT8_MAX);
+  return bind_and_listen(opened, address);
 }
 
 [[noreturn]] void fail_to_listen(const SocketAddress& address, std::error_code cause) {
@@ -58,12 +70,11 @@ bool bind_and_listen(int opened, const SocketAddress& address) {
 class SystemPort final : public HeldPort {
  public:
   SystemPort(SystemLoop& loop, int descriptor, const SocketAddress& address,
-             Listener::Accepted accepted)
+             Listener::Accepted accepted, decltype(bind_to)* take = bind_and_listen)
       : loop_(loop), watch_(std::in_place, loop, descriptor) {
     if (const Path* path = std::get_if<Path>(&address)) path_ = *path;
     accepted_ = std::move(accepted);
-    if (!remove_dead_socket() || !bind_and_listen(descriptor, address))
-      fail_to_listen(address, last_error());
+    if (!remove_dead_socket() || !take(descriptor, address)) fail_to_listen(address, last_error());
     inode_ = inode_at(path_);
     wait();
   }
@@ -181,6 +192,15 @@ std::unique_ptr<Listener::Port> SystemLoop::listen(const SocketAddress& address,
 std::unique_ptr<HeldPort> hold_port(SystemLoop& loop, const SocketAddress& address,
                                     Listener::Accepted accepted) {
   return listen_on(loop, open_for(address), address, std::move(accepted));
+}
+
+std::unique_ptr<HeldPort> reserve_port(SystemLoop& loop, const SocketAddress& address,
+                                       Listener::Accepted accepted) {
+  auto port = std::make_unique<SystemPort>(loop, open_for(address), address, std::move(accepted),
+                                           bind_and_hold);
+  port->stop_listening();
+  set_option(port->descriptor(), IPPROTO_IP, IP_MINTTL, 0);
+  return port;
 }
 
 std::unique_ptr<HeldPort> take_over_path(SystemLoop& loop, const Path& path,

@@ -22,6 +22,9 @@ class HeldPort : public Listener::Port {
 // As Loop::listen.
 std::unique_ptr<HeldPort> hold_port(SystemLoop& loop, const SocketAddress& address,
                                     Listener::Accepted accepted);
+// The same, but it refuses callers until `listen_again`.
+std::unique_ptr<HeldPort> reserve_port(SystemLoop& loop, const SocketAddress& address,
+                                       Listener::Accepted accepted);
 std::unique_ptr<HeldPort> listen_on(SystemLoop& loop, int opened, const SocketAddress& address,
                                     Listener::Accepted accepted);
 // In place of a Unix socket that may be live. Each caller reaches the one or the other.
@@ -39,10 +42,9 @@ int open_diagnostics();
 // Asks a NETLINK_SOCK_DIAG socket, which it leaves open, whether a connection to that address would
 // be taken.
 bool is_listening(int diagnostics, const Endpoint& address);
-// How many more connections that listener allows to wait. Nothing if there is none.
-std::optional<std::size_t> backlog_room(int diagnostics, const Endpoint& address);
-// Whether the listener at `local` has answered that caller, and not yet put it in its backlog.
-bool is_half_open(int diagnostics, const Endpoint& local, const Endpoint& remote);
+// Whether the listener that would get that caller has no room for it. Each of several listeners on
+// one port has a backlog of its own, and the caller's address and port choose among them.
+bool is_backlog_full(int diagnostics, const Endpoint& address, const Endpoint& caller);
 // The user who holds this machine's TCP socket at `local` that is connected to `remote`.
 std::optional<UserId> user_at(const Endpoint& local, const Endpoint& remote);
 

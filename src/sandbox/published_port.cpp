@@ -1,6 +1,5 @@
 #include "sandbox/published_port.h"
 
-#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include "base/error.h"
@@ -16,6 +15,7 @@ namespace {
 
 constexpr Duration kLookEvery = 100ms;
 constexpr Duration kLookForRoomEvery = 5ms;
+constexpr std::uint16_t kFirstSourcePort = 32768;
 // Or any visitor could keep a server that has ended from being started again.
 constexpr Duration kLongestStall = 60s;
 // For the kernel to give up all that the program left in a socket.
@@ -31,9 +31,6 @@ struct PublishedPort::Visit {
   Endpoint source;
   std::unique_ptr<Socket> dialling;
   std::optional<Pump> pump;
-  // Its first bytes were here when it was connected, and are about to be passed on.
-  bool spoke_early = false;
-  bool reached_backlog = false;
   // Once the program has ended: how far its answer had got, and since when.
   std::optional<std::uint64_t> taken;
   Time stalled_since;
@@ -51,7 +48,7 @@ PublishedPort::PublishedPort(SystemLoop& loop, const Enclosure& enclosure, std::
       inside_{any_loopback_port().ip, port},
       diagnostics_(enclosure.open_diagnostics()),
       readers_(loop, [&enclosure] { return enclosure.open_diagnostics(); }),
-      listener_(hold_port(loop, outside, [this](auto socket) { admit(std::move(socket)); })) {
+      listener_(reserve_port(loop, outside, [this](auto socket) { admit(std::move(socket)); })) {
   follow();
 }
 
@@ -135,56 +132,41 @@ void PublishedPort::admit(std::unique_ptr<Socket> socket) {
   dial_next();
 }
 
-// With TCP_DEFER_ACCEPT a connection enters the backlog only with its first bytes. If they found it
-// full, a place is kept for when TCP repeats them. None is kept for a silent visitor, or a few
-// could shut out all others.
-bool PublishedPort::backlog_has_room() {
-  const auto room = backlog_room(diagnostics_.get(), inside_);
-  if (!room || *room > visits_.size()) return true;
-  std::size_t left = *room;
-  for (Visit& visit : visits_) {
-    if (left == 0) break;
-    const bool has_spoken = visit.spoke_early || visit.pump->passed(Splice::kNear) > 0;
-    if (visit.reached_backlog || !has_spoken) continue;
-    if (visit.source.is_v4() != inside_.is_v4()) continue;
-    visit.reached_backlog = !is_half_open(diagnostics_.get(), inside_, visit.source);
-    if (!visit.reached_backlog) --left;
-  }
-  return left > 0;
-}
-
 // One at a time. If handshakes overlap while the backlog fills, the kernel completes some for the
 // caller alone, and the program never hears of them.
 void PublishedPort::dial_next() {
   if (waiting_.empty() || waiting_.front().dialling) return;
   // A server may open its two listeners one after the other.
   if (!inside_.is_v4()) find_program();
-  if (!backlog_has_room()) {
+  Visit& visit = waiting_.front();
+  Endpoint source = inside_.is_v4() ? visit.source : as_6to4(visit.source);
+  // A new one each time, since the last may lead to a worker that is stuck.
+  source.port = kFirstSourcePort + random_.below(UINT16_MAX - kFirstSourcePort);
+  if (is_backlog_full(diagnostics_.get(), inside_, source)) {
     return next_dial_.start(kLookForRoomEvery, [this] { dial_next(); });
   }
-  Visit& visit = waiting_.front();
   const int opened = enclosure_.open_socket(inside_.is_v4() ? AF_INET : AF_INET6, SOCK_STREAM);
-  if (!inside_.is_v4()) {
-    visit.source = as_6to4(visit.source);
-    set_option(opened, IPPROTO_IP, IP_FREEBIND, 1);
-  }
-  visit.dialling = dial_on(loop_, opened, inside_, visit.source, readers_)
-                       ->finish([this](std::error_code error) { join(error); });
+  if (!inside_.is_v4()) set_option(opened, IPPROTO_IP, IP_FREEBIND, 1);
+  visit.dialling =
+      dial_on(loop_, opened, inside_, source, readers_)->finish([this](std::error_code error) {
+        join(error);
+      });
 }
 
 void PublishedPort::join(std::error_code error) {
   const auto place = waiting_.begin();
+  if (error == std::errc::address_in_use) {
+    place->dialling.reset();
+    return next_dial_.start(kLookForRoomEvery, [this] { dial_next(); });
+  }
   if (error) {
     waiting_.erase(place);
     return dial_next();
   }
   visits_.splice(visits_.end(), waiting_, place);
-  place->source = own_end_of(*place->dialling);
   auto program = pipe_of(std::move(place->dialling));
   program->ask(0);
   place->host_descriptor = descriptor_of(*place->host);
-  int unread = 0;
-  place->spoke_early = ioctl(place->host_descriptor, FIONREAD, &unread) == 0 && unread > 0;
   auto outside = host_pipe(loop_, std::move(place->host));
   Pump& pump = place->pump.emplace(loop_, std::move(outside), std::move(program));
   pump.patience_for_near = [] { return kHostsLastBytes; };

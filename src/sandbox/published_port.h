@@ -37,7 +37,6 @@ class PublishedPort {
   bool find_program();
   void follow();
   void admit(std::unique_ptr<Socket> socket);
-  bool backlog_has_room();
   void dial_next();
   void join(std::error_code error);
 

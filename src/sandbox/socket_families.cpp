@@ -1,5 +1,7 @@
 #include "sandbox/socket_families.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -42,6 +44,13 @@ void restrict_socket_families() {
   refuse(SCMP_CMP_GT, highest);
   // A ring makes sockets with no system call.
   require(seccomp_rule_add(filter, SCMP_ACT_ERRNO(ENOSYS), SCMP_SYS(io_uring_setup), 0));
+  // TCP_DEFER_ACCEPT succeeds and does nothing. A connection would take its place in the backlog
+  // only with its first bytes, so a PublishedPort could not tell whether there is room.
+  const std::array<scmp_arg_cmp, 2> defers{
+      {{.arg = 1, .op = SCMP_CMP_EQ, .datum_a = IPPROTO_TCP},
+       {.arg = 2, .op = SCMP_CMP_EQ, .datum_a = TCP_DEFER_ACCEPT}}};
+  require(seccomp_rule_add_array(filter, SCMP_ACT_ERRNO(0), SCMP_SYS(setsockopt), defers.size(),
+                                 defers.data()));
   require(seccomp_load(filter));
 }
 

@@ -7,7 +7,7 @@
 **Cause.** A visitor had a place only once its bytes had been passed on, and the next was dialled before that. So two shared the only place,
 the second's bytes were dropped, and the place was kept empty until TCP repeated them 200 ms later.
 
-**Fix.** A visitor whose bytes are already waiting has its place from the moment that it is connected.
+**Fix.** A visitor whose bytes are already waiting has its place from the moment that it is connected. In 0.5.0 [nothing is deferred](publish-deferred-accept-hangs.md), and that is deleted.
 
 **Cost.** One more question to the kernel for each connection.
 

@@ -374,16 +374,13 @@ def test_a_second_run_is_refused_a_port_before_the_first_ones_program_listens(la
     assert second.wait(PATIENCE) == 1 and b"in use" in second.stderr.read()
 
 
-@known_issue
 def test_a_published_port_never_listens_if_its_program_does_not(lab, client):
     place = ("127.0.0.1", lab.port())
     for _ in range(20):
         process = command(lab, client, "run", "--publish", f"7=127.0.0.1:{place[1]}", "--", "true")
         while process.poll() is None:
             with socket.socket() as host:
-                outcome = host.connect_ex(place)
-            with promised():
-                assert outcome == errno.ECONNREFUSED
+                assert host.connect_ex(place) == errno.ECONNREFUSED
         assert process.returncode == 0
 
 
@@ -481,22 +478,14 @@ print(overflows())
     assert int(process.stdout.readline()) < 5
 
 
-@known_issue
 def test_a_crowd_does_not_overflow_a_published_server_that_defers_accepts(lab, client):
     """Those whom its kernel drops wait for TCP to try again, at ever longer gaps."""
-    server = DEFERRING + f"""
-def await_(condition):
-    end = time.monotonic() + {PATIENCE}
-    while not condition() and time.monotonic() < end:
-        time.sleep(0.05)
-def connected():
-    rows = (line.split() for line in open("/proc/net/tcp"))
-    return {{row[1] for row in rows if row[2].endswith(":0007") and row[3] == "01"}}
-await_(lambda: len(connected()) > 6)
-print()
-await_(overflows)
-print(overflows())
+    server = DEFERRING + """
 input()
+for _ in range(30):
+    if not overflows():
+        listener.accept()[0].recv(1)
+print(overflows())
 """
     place = ("127.0.0.1", lab.port())
     words = ["--publish", f"7=127.0.0.1:{place[1]}", "--", sys.executable, "-uc", server, 5]
@@ -505,15 +494,13 @@ input()
     crowd = [narrow_socket(lab) for _ in range(30)]
     for visitor in crowd:
         eventually(lambda: visitor.connect_ex(place) == 0, "the published port")
-    process.stdout.readline()
+    time.sleep(A_WHILE)  # For `run` to dial as many as it will.
     for visitor in crowd:
         visitor.sendall(b"?")
-    dropped = int(process.stdout.readline())
-    with promised():
-        assert dropped == 0
+    time.sleep(A_WHILE)  # And to pass that on.
+    assert int(process.communicate(b"\n", PATIENCE)[0]) == 0
 
 
-@known_issue
 def test_one_stuck_worker_of_a_published_server_holds_up_only_its_own_backlog(lab, client):
     server = """
 import socket
@@ -530,5 +517,4 @@ while True:
         eventually(lambda: visitor.connect_ex(place) == 0, "the published port")
     while len(waiting) > 2 and (answered := select.select(waiting, [], [], 10)[0]):
         waiting = [visitor for visitor in waiting if visitor not in answered]
-    with promised():
-        assert len(waiting) <= 2
+    assert len(waiting) <= 2
