@@ -13,6 +13,8 @@
 #include "crypto/text.h"
 #include "daemon/visiting.h"
 #include "door/door.h"
+#include "http/html.h"
+#include "http/percent.h"
 #include "linux/system_loop.h"
 #include "sandbox/browser.h"
 #include "sandbox/enclosure.h"
@@ -34,6 +36,28 @@ std::string url_of(const Setting& typed) {
   const bool has_scheme =
       typed.word().starts_with("http://") || typed.word().starts_with("https://");
   return has_scheme ? text : "http://" + text;
+}
+
+// A browser shows only its own error if HTTPS is refused. Plain HTTP is left for the reader to
+// choose, since the site's HTTPS may only be down.
+std::string first_page(SystemLoop& loop, const Arguments& arguments, const std::string& url) {
+  constexpr std::string_view kScheme = "https://";
+  constexpr int kHttpsPort = 443;
+  if (!lower_case(url).starts_with(kScheme)) return url;
+  const std::string rest = url.substr(kScheme.size());
+  if (rest.substr(0, rest.find_first_of("/?#")).find(':') != std::string::npos) return url;
+  Json request = address_request("check", arguments["address"]);
+  request["port"] = kHttpsPort;
+  const Json answer = Question(loop, arguments["state"].path(), request).await(loop);
+  if (answer.value("error", "") != describe(Fault::kRefused).name) return url;
+  log::warning(
+      "this site takes no HTTPS; give http:// in place of https://, which is as safe here");
+  const std::string body =
+      paragraph(
+          "Few sites here have it. The connection is encrypted all the way without it, and "
+          "the address proves whose site it is. Try:") +
+      fmt::format("<p><a href=\"http://{0}\"><code>http://{0}</code></a></p>\n", escaped(rest));
+  return "data:text/html," + percent_encoded(html_page("This site takes no HTTPS", body));
 }
 
 // It ends by itself once no window uses it, so closing the one that started it cuts off no other.
@@ -99,11 +123,12 @@ int run_browse(const Arguments& arguments) {
   }
   OwnClient own_client(arguments);
   while (!door.await_client()) own_client.start();
+  const std::string page = first_page(loop, arguments, url);
 
   for (const int number : {SIGTERM, SIGINT, SIGHUP, SIGQUIT})
     loop.on_signal(number, [&] { loop.stop(); });
   const Profile profile(enclosure.get());
-  Child::Options options = profile.launch(program, proxy->endpoint(), url);
+  Child::Options options = profile.launch(program, proxy->endpoint(), url, page);
   options.prepare = [&] {
     if (arguments["log-level"].word() != "debug") silence_errors();
   };

@@ -89,7 +89,10 @@ std::optional<Terms> browser_terms(const KnownNames& all, const std::optional<Na
         return is_known(wanted) ? all.resolve(wanted) : std::nullopt;
       },
       [=](const NameParts& wanted) { return is_known(wanted) ? all.wait(wanted) : nullptr; }};
-  return Terms{[site] { return std::make_unique<HttpProxy>(site); }, same_list, site};
+  const auto dialect = [site, secret = Random().draw<Digest>()] {
+    return std::make_unique<HttpProxy>(site, secret);
+  };
+  return Terms{dialect, same_list, site};
 }
 
 void open_door(Loop& loop, Client& client, const Terms& terms, const Reply& reply) {

@@ -228,6 +228,13 @@ std::optional<std::string> HttpMessage::header(std::string_view name) const {
   return std::nullopt;
 }
 
+void HttpMessage::change_header(std::string_view name,
+                                const std::function<std::string(const std::string&)>& change) {
+  for (Header& header : state_->head.headers) {
+    if (lower_case(header.name) == name) header.value = change(header.value);
+  }
+}
+
 std::set<std::string> HttpMessage::named_in_connection() const {
   std::set<std::string> names;
   for (const Header& header : state_->head.headers) {

@@ -43,6 +43,9 @@ class HttpMessage {
   std::optional<std::uint64_t> content_length() const;
   // `name` is in lower case.
   std::optional<std::string> header(std::string_view name) const;
+  // Gives each header of that name a new value. It must not be one that frames the message.
+  void change_header(std::string_view name,
+                     const std::function<std::string(const std::string&)>& change);
   // Whether it asks for a WebSocket, or agrees to one.
   bool is_websocket() const;
   // Of a request: whether its sender has said that it would use the connection again.

@@ -130,6 +130,7 @@ void HttpExchange::translate(ByteSpan rest) {
     if (!in_head) {
       append(to_application_, rest.first(used));
     } else if (response_.stage() != Stage::kHead) {
+      if (browser) browser->adapt_response(response_);
       const Next next = after_response();
       websocket_ = next == Next::kWebSocket;
       if (next != Next::kKeepAlive) reuse_.keep = nullptr;

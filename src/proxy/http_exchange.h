@@ -1,6 +1,7 @@
 #pragma once
 
 #include "http/http_message.h"
+#include "proxy/browser_headers.h"
 #include "proxy/dialect.h"
 
 namespace lh {
@@ -34,6 +35,8 @@ class HttpExchange final : public Pipe {
   void finish() override;
   Delivery delivery() const override;
   Unread left_unread() override { return application_ ? application_->left_unread() : Unread(); }
+
+  std::optional<BrowserHeaders> browser;
 
  private:
   Transfer pass_on(MutableBytes into);

@@ -40,6 +40,7 @@ Dialect::Step HttpProxy::read(Bytes& input) {
     const std::string url = "http://" + format_address(service) + port_and_path_;
     return {.reply = copy_of(bytes_of(redirect_response(request_.method(), url))), .refused = true};
   }
+  if (browser_secret_) browser_.emplace(*browser_secret_, host_, request_).adapt_request(request_);
   return {.destination = std::get<Destination>(destination)};
 }
 
@@ -126,8 +127,11 @@ std::unique_ptr<Pipe> HttpProxy::filter(std::unique_ptr<Pipe> application, Bytes
   const bool needs_answer = !is_safe() || reuse.is_kept || request_.asks_to_keep_alive();
   Bytes if_unanswered =
       needs_answer ? copy_of(bytes_of(in_doubt_response(request_.method()))) : Bytes();
-  return std::make_unique<HttpExchange>(std::move(application), std::move(request_), unsent, rest,
-                                        std::move(reuse), std::move(if_unanswered));
+  auto exchange =
+      std::make_unique<HttpExchange>(std::move(application), std::move(request_), unsent, rest,
+                                     std::move(reuse), std::move(if_unanswered));
+  exchange->browser = std::move(browser_);
+  return exchange;
 }
 
 }  // namespace lh

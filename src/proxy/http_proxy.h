@@ -1,6 +1,7 @@
 #pragma once
 
 #include "http/http_message.h"
+#include "proxy/browser_headers.h"
 #include "proxy/dialect.h"
 
 namespace lh {
@@ -12,7 +13,10 @@ class HttpProxy : public Dialect {
  public:
   // A browser keeps cookies and scripts under a name, whatever that leads to. So with `site`, a
   // request by a name that leads anywhere else is not passed on, but redirected to the address.
-  explicit HttpProxy(const std::optional<ServiceKey>& site = std::nullopt) : site_(site) {}
+  // `browser_secret` is for the proxy of `browse`: see BrowserHeaders.
+  explicit HttpProxy(const std::optional<ServiceKey>& site = std::nullopt,
+                     const std::optional<Digest>& browser_secret = std::nullopt)
+      : site_(site), browser_secret_(browser_secret) {}
 
   Step read(Bytes& input) override;
   Bytes acceptance() const override;
@@ -31,6 +35,8 @@ class HttpProxy : public Dialect {
   std::optional<std::uint16_t> read_target();
 
   const std::optional<ServiceKey> site_;
+  const std::optional<Digest> browser_secret_;
+  std::optional<BrowserHeaders> browser_;
   HttpMessage request_{HttpMessage::Kind::kRequest};
   std::string host_;
   // What follows the host in the URL.

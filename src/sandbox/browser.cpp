@@ -245,8 +245,8 @@ Profile::~Profile() {
   remove_all(folder_, ignored);
 }
 
-Child::Options Profile::launch(const Path& browser, const Endpoint& proxy,
-                               const std::string& url) const {
+Child::Options Profile::launch(const Path& browser, const Endpoint& proxy, const std::string& url,
+                               const std::string& first_page) const {
   const bool firefox = named(browser, "firefox");
   const auto flags = firefox ? firefox_flags : chromium_flags;
   const Path settings = fmt::format("/proc/self/fd/{}/profile", handle_.get());
@@ -255,7 +255,7 @@ Child::Options Profile::launch(const Path& browser, const Endpoint& proxy,
   options.command.insert(options.command.begin(), browser);
   if (firefox) options.command.emplace_back("--profile");
   options.command.push_back(firefox ? profile : "--user-data-dir=" + profile);
-  options.command.push_back(url);
+  options.command.push_back(first_page);
   // Browsers also write outside their profiles: crash reports, certificates and recent files.
   options.environment = {{"TZ", "UTC"},
                          {"LANGUAGE", "en_US"},

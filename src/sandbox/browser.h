@@ -22,7 +22,9 @@ class Profile {
   ~Profile();
 
   // Writes the settings, and says how to run the browser so that all it sends goes to `proxy`.
-  Child::Options launch(const Path& browser, const Endpoint& proxy, const std::string& url) const;
+  // It trusts the site at `url`, and opens `first_page`.
+  Child::Options launch(const Path& browser, const Endpoint& proxy, const std::string& url,
+                        const std::string& first_page) const;
 
  private:
   const Enclosure* enclosure_;

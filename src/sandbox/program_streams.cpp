@@ -182,8 +182,7 @@ class ProgramStreams::ProgramPipe final : public Pipe {
   Verdict verdict() const {
     const bool may_have_dropped = was_reset() && abort_may_have_dropped_;
     // With no bytes either way, only SO_LINGER 0 can have reset it.
-    if (taken_ == 0 && !answered_)
-      return may_have_dropped ? doubt(kAbortAfterWrite) : Verdict{};
+    if (taken_ == 0 && !answered_) return may_have_dropped ? doubt(kAbortAfterWrite) : Verdict{};
     const Fate data = std::min(fate_of(confirmed_, needed_), fate_of(before_alert_, needed_));
     // A socket that is closed with bytes unread, or gets more, drops what it has not yet sent.
     if (data == Fate::kLost || (was_reset() && written_ > taken_)) {

@@ -1,0 +1,61 @@
+#include "proxy/browser_headers.h"
+
+#include <gtest/gtest.h>
+
+namespace lh {
+namespace {
+
+HttpMessage message(HttpMessage::Kind kind, const std::string& head) {
+  HttpMessage parsed(kind);
+  parsed.take(bytes_of(head + "\r\n\r\n"));
+  return parsed;
+}
+
+HttpMessage request(const std::string& header) {
+  return message(HttpMessage::Kind::kRequest, "GET / HTTP/1.1\r\n" + header);
+}
+
+BrowserHeaders chromium_at(std::string_view host) {
+  return {Digest{}, host, request("User-Agent: Mozilla/5.0 Chrome/156.0")};
+}
+
+std::string received(const BrowserHeaders& browser, const std::string& name,
+                     const std::string& value) {
+  HttpMessage response =
+      message(HttpMessage::Kind::kResponse, "HTTP/1.1 200 OK\r\n" + name + ": " + value);
+  browser.adapt_response(response);
+  return response.header(name).value();
+}
+
+std::string sent(const BrowserHeaders& browser, const std::string& cookies) {
+  HttpMessage asked = request("Cookie: " + cookies);
+  browser.adapt_request(asked);
+  return asked.header("cookie").value();
+}
+
+TEST(BrowserHeaders, RemovesOnlyTheUpgradeFromAPolicy) {
+  EXPECT_EQ(received(chromium_at("a"), "content-security-policy",
+                     "img-src 'self'; Upgrade-Insecure-Requests , upgrade-insecure-requests;"
+                     "report-uri /upgrade-insecure-requests"),
+            "img-src 'self'; , ;report-uri /upgrade-insecure-requests");
+}
+
+TEST(BrowserHeaders, AHostsCookieComesBackOnlyToThatHost) {
+  const BrowserHeaders site = chromium_at("site");
+  const std::string own = received(site, "set-cookie", "__Host-a=1.5");
+  const std::string wide = received(site, "set-cookie", "__Secure-b=2");
+  EXPECT_FALSE(own.starts_with("__") || wide.starts_with("__"));
+  EXPECT_EQ(sent(site, "c.d=e.f; " + own + "; " + wide), "c.d=e.f; __Host-a=1.5; __Secure-b=2");
+  EXPECT_EQ(sent(chromium_at("sub.site"), own + "; " + wide), own + "; __Secure-b=2");
+  EXPECT_EQ(sent(site, "lantern.__Host-a=1"), "lantern.__Host-a=1");
+  EXPECT_EQ(received(site, "set-cookie", "__Host-a=1; Domain=site"), "__Host-a=1; Domain=site");
+}
+
+TEST(BrowserHeaders, FirefoxGetsCookiesAsTheyAre) {
+  const BrowserHeaders firefox(Digest{}, "site", request("User-Agent: Mozilla/5.0 Firefox/140.0"));
+  EXPECT_EQ(received(firefox, "set-cookie", "__Host-a=1"), "__Host-a=1");
+  EXPECT_EQ(sent(firefox, "lantern.__Secure-b=2"), "lantern.__Secure-b=2");
+}
+
+}  // namespace
+}  // namespace lh
