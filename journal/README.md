@@ -16,6 +16,7 @@ and what went wrong. Today's figures are under `docs/`.
 | [diet](diet.md) | Every message of a visit and of an idle hour, which went, and the floors |
 | [fewer-messages](fewer-messages.md) | Unmerged trials of a cheaper start for a service, and of fewer packets against the tail under loss |
 | [forks](forks.md) | Agreeing with pinned hops once, and why not datagrams |
+| [datagram-links](datagram-links.md) | Links over datagrams: a third fewer packets, and why TCP stays |
 | [ride](ride.md) | The hello in the lookup, and what a seat could do with it |
 | [key-blinding](key-blinding.md) | A new key for each period, and identities kept offline |
 | [taking-keys-back](taking-keys-back.md) | Superseding stolen signing keys with no mark on a certificate, and bounding what visitors remember |
@@ -71,6 +72,7 @@ and what went wrong. Today's figures are under `docs/`.
 | [overload](overload.md) | Why a starved network collapsed, and where it now says no |
 | [restarts](restarts.md) | Why a restart of the relays or of every node never ended, and where the tail of a cut goes |
 | [passes](passes.md) | Admitting visits at the guard: a shared bucket that leaked, and the lottery and price that replaced it |
+| [fork-queue](fork-queue.md) | Passing on a flood's forks only from spare bandwidth |
 | [cuts](cuts.md) | Why a cut collapsed a large network: bursts of upkeep, and a measure of lag that missed long queues |
 | [cut-tail](cut-tail.md) | The slow visits across a cut by cause, their roofline, and what quicker hedges cost |
 | [early-data](early-data.md) | Sending a request before the rendezvous is complete |
@@ -128,6 +130,7 @@ and what went wrong. Today's figures are under `docs/`.
 | [hostile-tests](hostile-tests.md) | Rogue relays and fuzzers, and what they found |
 | [faults](faults.md) | The directory on real processes, under faults |
 | [scale](scale.md) | Thousands of nodes in a process, and what broke |
+| [whole-target-0.4.1](whole-target-0.4.1.md) | 609 machines: it held, and one slow machine cost the goals |
 | [simulation](simulation.md) | The whole network from a seed: where to cut, many threads, causes, and how true it is |
 | [code-reading](code-reading.md) | Model-written readings of the code, against the protocol and the libraries' manuals |
 | [second-reading](second-reading.md) | Pins, forks, handshakes, `run` and the replaced fault tests, read by one who wrote none of them |

@@ -7,7 +7,7 @@ So the first users to upgrade were marked.
 
 **Cause.** Each fix took effect at its node's upgrade.
 
-**Fix.** One capability, `fixes1`, holds them back until a voted start. [The protocol](../../../docs/protocol/changes.md#the-capability-fixes1) lists them. Authorities vote for that start unasked.
+**Fix.** One capability, `fixes1`, holds them back until a voted start. [The protocol](../../../docs/protocol/changes.md#capabilities) lists them. Authorities vote for that start unasked.
 The same reading found that a ride's early key, if it came before the descriptor, made the client read an empty optional.
 
 | Option, reasoned and not built | Why not |
