@@ -12,6 +12,10 @@ constexpr Duration kTick = 25ms;
 // Then other events get their turn, so that a burst does not hold up open streams. It is fewer than
 // the stems that a turn may start, or a busy host would have none ready.
 constexpr std::size_t kMostStartsAtOnce = 8;
+// Ahead of the place of any effort.
+constexpr int kFirst = -puzzle::kMaxEffort - 1;
+// One leaves while the other's answer comes back.
+constexpr std::size_t kLeastPrompt = 2;
 
 }  // namespace
 
@@ -21,7 +25,7 @@ Admission::Slot::Slot(Admission& admission)
 }
 
 Admission::Slot::~Slot() {
-  admission_.running_.erase(serial_);
+  if (admission_.running_.erase(serial_) > 0) admission_.ended_.count(admission_.scheduler_.now());
   admission_.start_soon();
 }
 
@@ -30,16 +34,26 @@ Admission::Lane::~Lane() {
   if (!entries_.empty()) admission_.rota_.erase(place_);
 }
 
-void Admission::Lane::push(puzzle::Effort effort, Turn turn) {
+Admission::Lane::Place Admission::Lane::push(puzzle::Effort effort, Turn turn) {
   if (entries_.empty()) place_ = admission_.rota_.insert(admission_.rota_.end(), this);
-  entries_.emplace(effort, Entry{admission_.scheduler_.now(), std::move(turn)});
+  const Place place{-effort, pushed_++};
+  entries_.emplace(place, Entry{admission_.scheduler_.now(), std::move(turn)});
   admission_.capacity_.arrived(admission_.scheduler_.now());
   admission_.start_soon();
+  return place;
+}
+
+void Admission::Lane::put_first(Place place) {
+  auto entry = entries_.extract(place);
+  if (!entry) return;
+  entry.key().first = kFirst;
+  entries_.insert(std::move(entry));
 }
 
 Admission::Lane::Entries::const_iterator Admission::Lane::earliest() const {
   auto found = entries_.begin();
-  for (auto first = found; first != entries_.end(); first = entries_.upper_bound(first->first)) {
+  for (auto first = found; first != entries_.end();
+       first = entries_.lower_bound({first->first.first + 1, 0})) {
     if (first->second.since < found->second.since) found = first;
   }
   return found;
@@ -55,6 +69,19 @@ bool Admission::Lane::saturated() const {
 
 void Admission::Lane::set_owing(bool owing) {
   if (std::exchange(owing_, owing) != owing) owing ? ++admission_.owing_ : --admission_.owing_;
+}
+
+bool Admission::Lane::may_start() const {
+  const std::size_t running = admission_.running();
+  // A line is backed up for seconds at a time, and a resume that is turned away may not get back.
+  if (entries_.begin()->first.first == kFirst) return running < Capacity::kLeast || !backed_up_();
+  return !backed_up_() && (!expects_resumes_() || running < admission_.prompt_limit());
+}
+
+// By Little's law, as many as can be under way without making a join late.
+std::size_t Admission::prompt_limit() const {
+  const double ended = ended_.per_second(scheduler_.now()) * in_seconds(capacity_.prompt_join());
+  return std::max(kLeastPrompt, static_cast<std::size_t>(ended));
 }
 
 void Admission::Lane::shed() {
@@ -77,7 +104,7 @@ void Admission::start() {
   const auto may_start = [this] { return !rota_.empty() && running() < limit(); };
   std::size_t started = 0;
   for (; started < kMostStartsAtOnce && may_start(); ++started) {
-    const auto next = std::ranges::find_if(rota_, [](Lane* it) { return !it->backed_up_(); });
+    const auto next = std::ranges::find_if(rota_, [](Lane* it) { return it->may_start(); });
     if (next == rota_.end()) break;
     Lane& lane = **next;
     rota_.splice(rota_.end(), rota_, next);
@@ -97,6 +124,7 @@ void Admission::tick() {
   capacity_.used(now, running(), Backlog::kUnknown);
   while (!running_.empty() && now - running_.begin()->second >= capacity_.longest_hold()) {
     running_.erase(running_.begin());
+    ended_.count(now);
   }
   capacity_.review(now);
   for (auto next = rota_.begin(); next != rota_.end();) (*next++)->shed();

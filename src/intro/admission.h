@@ -36,14 +36,22 @@ class Admission {
 
   class Lane {
    public:
-    // Nothing is started while `backed_up` says that a join could not leave the host.
-    Lane(Admission& admission, std::function<bool()> backed_up)
-        : admission_(admission), backed_up_(std::move(backed_up)) {}
+    // No new visitor is started while `backed_up` says that a join could not leave the host. While
+    // `expects_resumes`, they leave no queue on the line for a resume to wait behind.
+    Lane(Admission& admission, std::function<bool()> backed_up,
+         std::function<bool()> expects_resumes)
+        : admission_(admission),
+          backed_up_(std::move(backed_up)),
+          expects_resumes_(std::move(expects_resumes)) {}
     Lane(const Lane&) = delete;
     Lane& operator=(const Lane&) = delete;
     ~Lane();
 
-    void push(puzzle::Effort effort, Turn turn);
+    // The most work first, and then the earliest.
+    using Place = std::pair<int, std::uint64_t>;
+    Place push(puzzle::Effort effort, Turn turn);
+    // Puts one that still waits ahead of any amount of work.
+    void put_first(Place place);
     // How long the earliest has been waiting.
     Duration delay() const;
     // Whether the host has found that it can take no more.
@@ -59,15 +67,18 @@ class Admission {
       Time since;
       Turn turn;
     };
-    using Entries = std::multimap<puzzle::Effort, Entry, std::greater<>>;
+    using Entries = std::map<Place, Entry>;
     Entries::const_iterator earliest() const;
+    bool may_start() const;
     void shed();
     void run(Entries::const_iterator entry, std::unique_ptr<Slot> slot);
 
     Admission& admission_;
     const std::function<bool()> backed_up_;
+    const std::function<bool()> expects_resumes_;
     bool owing_ = false;
     Entries entries_;
+    std::uint64_t pushed_ = 0;
     // In the rota exactly while it has entries.
     std::list<Lane*>::iterator place_;
   };
@@ -86,12 +97,14 @@ class Admission {
   void start_soon();
   void start();
   void tick();
+  std::size_t prompt_limit() const;
 
   Scheduler& scheduler_;
   Capacity capacity_;
   std::list<Lane*> rota_;
   // When each began.
   std::map<std::uint64_t, Time> running_;
+  Rate ended_{2s};
   std::uint64_t next_serial_ = 0;
   std::size_t owing_ = 0;
   Timer start_;

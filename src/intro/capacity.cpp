@@ -60,6 +60,12 @@ bool Capacity::saturated(Time now) const {
 // One that finds no stem crosses the guard four times.
 Duration Capacity::longest_hold() const { return std::max<Duration>(1s, 4 * join_); }
 
+Duration Capacity::prompt_join() const {
+  const Duration guard = gauges_.front().usual.value_or(0s);
+  const Duration link = std::max(gauges_.back().usual.value_or(0s), guard);
+  return std::max<Duration>(1s, 4 * (guard + 3 * link));
+}
+
 void Capacity::arrived(Time now) {
   recent_arrivals_.count(now);
   if (!saturated(now)) easy_arrivals_.count(now);

@@ -25,6 +25,8 @@ class Capacity {
   bool saturated(Time now) const;
   // After this long a join stops counting against the limit, as its far end may be stalling.
   Duration longest_hold() const;
+  // The same if there were no queue.
+  Duration prompt_join() const;
 
   // A circuit has its first hop, that long after it was started.
   void reached_guard(Time now, Duration elapsed);

@@ -8,6 +8,10 @@ namespace {
 
 // No visit waits for an answer, so under load many share a cell.
 constexpr Duration kBatchGap = 20ms;
+// While the credit is kept up for resumes, a cell for each "busy" would take half of a thin line.
+// A point calls a host slow that is silent for a second.
+constexpr Duration kBatchGapForResumes = 700ms;
+constexpr std::size_t kAnswersWorthACell = 32;
 // Each point's answers need a cell of their own, so those of hundreds would fill a thin line. Then
 // "busy" waits longer for each further point, and meanwhile the point turns others away by itself.
 constexpr std::size_t kFewPoints = 16;
@@ -66,7 +70,9 @@ Desk::Desk(Scheduler& scheduler, Admission& admission, Receiver& receiver, Point
       receiver_(receiver),
       circuit_(circuit),
       key_(std::move(key)),
-      lane_(admission, [&circuit] { return circuit.backed_up(); }),
+      lane_(
+          admission, [&circuit] { return circuit.backed_up(); },
+          [&receiver] { return receiver.expects_resumes(); }),
       epoch_(scheduler.now()),
       timed_(epoch_),
       send_(scheduler),
@@ -100,19 +106,31 @@ bool Desk::take(wire::Introductions batch) {
     const Time began = sent - std::chrono::milliseconds(forwarded.waited_ms);
     if (scheduler_.now() - began > kLongDelay) queued_ = scheduler_.now();
     if (crowd || sent - began > Admission::kLongestWait) crowded_ = scheduler_.now();
-    lane_.push(std::min(forwarded.effort, puzzle::kMaxEffort),
-               [this, number = next_number_++, began, crowd, sealed = std::move(forwarded.sealed)](
-                   std::unique_ptr<Admission::Slot> slot) mutable {
-                 if (!slot) return answer(number, wire::Verdict::kBusy);
-                 if (scheduler_.now() - began > kOldest) {
-                   const bool lacks_room = crowd || pressed();
-                   return answer(number, lacks_room ? wire::Verdict::kBusy : wire::Verdict::kLate);
-                 }
-                 receiver_.receive({key_, std::move(sealed), std::move(slot), weak_from_this(),
-                                    number, began + wire::kLongestJoin});
-               });
+    queue(std::min(forwarded.effort, puzzle::kMaxEffort), std::move(forwarded.sealed), began,
+          crowd);
   }
   return true;
+}
+
+void Desk::queue(puzzle::Effort effort, Bytes sealed, Time began, bool crowd) {
+  const std::uint32_t number = next_number_++;
+  const Introduction& queued = waiting_[number] = {
+      key_, std::move(sealed), nullptr, weak_from_this(), number, began + wire::kLongestJoin};
+  const auto place = lane_.push(effort, [=, this](std::unique_ptr<Admission::Slot> slot) {
+    Introduction introduction = std::move(waiting_.extract(number).mapped());
+    if (!slot) return answer(number, wire::Verdict::kBusy);
+    if (scheduler_.now() - began > kOldest)
+      return answer(number, crowd || pressed() ? wire::Verdict::kBusy : wire::Verdict::kLate);
+    introduction.slot = std::move(slot);
+    receiver_.receive(std::move(introduction));
+  });
+  if (lane_.delay() <= kShortDelay && !lane_.saturated()) return;
+  receiver_.read_ahead(queued, [desk = weak_from_this(), number, place](auto preview) {
+    const auto open = desk.lock();
+    if (!open || !open->waiting_.contains(number)) return;
+    if (preview.goes_first) open->lane_.put_first(place);
+    open->waiting_.at(number).preview = std::move(preview);
+  });
 }
 
 bool Desk::pressed() const {
@@ -142,7 +160,8 @@ void Desk::send_soon(bool may_wait) {
     return send();
   }
   const Time now = scheduler_.now();
-  Time due = std::max(now, sent_ + kBatchGap);
+  const bool is_dear = receiver_.expects_resumes() && outbox_.answers.size() < kAnswersWorthACell;
+  Time due = std::max(now, sent_ + (is_dear ? kBatchGapForResumes : kBatchGap));
   if (may_wait && silent_since_) {
     const Duration longest = now < slow_until_ ? kLongestSilenceIfSlow : kLongestSilence;
     due = std::max(due, *silent_since_ + std::min(busy_gap(), longest));
@@ -193,8 +212,10 @@ void Desk::review_credit() {
   } else if (delay < kShortDelay && (waiting_at_point_ > 0 || credit_ < kCalmCredit)) {
     step = waiting_at_point_ >= 2 * window && !pressed() ? 2 : 1;
   }
-  if (step == 0) return;
-  credit_ = static_cast<wire::Credit>(std::clamp<int>(credit_ + step, 0, wire::kMostCredit));
+  // A point cannot tell a resume from a new visitor, so the host must see more than it can join.
+  const int least = receiver_.expects_resumes() ? kCalmCredit : 0;
+  if (step == 0 && credit_ >= least) return;
+  credit_ = static_cast<wire::Credit>(std::clamp<int>(credit_ + step, least, wire::kMostCredit));
   highest_credit_ = std::max(highest_credit_, credit_);
   credit_changed_ = now;
 }

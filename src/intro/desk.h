@@ -5,6 +5,7 @@
 #include "intro/hello_memory.h"
 #include "intro/point_network.h"
 #include "session/early.h"
+#include "session/handshake.h"
 #include "wire/intro.h"
 
 namespace lh {
@@ -41,6 +42,12 @@ struct Introduction {
   std::uint32_t number = 0;
   // By when it must have been joined or refused.
   Time deadline;
+  // What `sealed` says, if it was read while it waited.
+  struct Preview {
+    std::shared_ptr<const HostHandshake> hello;
+    // It resumes a session, and so is put ahead of new visitors.
+    bool goes_first = false;
+  } preview;
 
   // Whether there has been a crowd since it came, or the host is at its capacity.
   bool crowded() const;
@@ -56,6 +63,11 @@ class Receiver {
   virtual ~Receiver() = default;
   // Answering kBusy says that the service has no room of its own, and lowers the credit.
   virtual void receive(Introduction introduction) = 0;
+  // For one that has to wait for its turn. `done` need never be called.
+  virtual void read_ahead(const Introduction& /*introduction*/,
+                          const std::function<void(Introduction::Preview)>& /*done*/) {}
+  // Whether sessions have lately had to wait to resume, so that more may be waiting at the points.
+  virtual bool expects_resumes() const { return false; }
   // A point has told that many visitors that the service is busy, maybe long ago.
   virtual void note_busy(std::size_t /*visitors*/, bool /*lately*/) {}
   // For a new early key. Nothing if no early data is wanted.
@@ -83,6 +95,7 @@ class Desk : public std::enable_shared_from_this<Desk> {
 
  private:
   friend struct Introduction;
+  void queue(puzzle::Effort effort, Bytes sealed, Time began, bool crowd);
   void answer(std::uint32_t number, wire::Verdict verdict);
   Duration time_on_the_way(std::uint32_t clock_ms);
   Duration busy_gap() const;
@@ -96,6 +109,8 @@ class Desk : public std::enable_shared_from_this<Desk> {
   PointCircuit& circuit_;
   std::shared_ptr<PointKey> key_;
   Admission::Lane lane_;
+  // Those in the lane, by number.
+  std::map<std::uint32_t, Introduction> waiting_;
 
   wire::Credit credit_ = kCalmCredit;
   wire::Credit highest_credit_ = kCalmCredit;

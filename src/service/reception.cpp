@@ -16,8 +16,8 @@ constexpr auto kLateHello = 90s;
 // A service is overloaded while visitors are told busy at least this often.
 constexpr Duration kBusyGap = 2s;
 constexpr auto kBusyPause = 1s;
-// Each try takes a place at a point from a resume.
-constexpr auto kPauseInRush = 3s;
+// On a thin line, the last few resumes can take this long to get through their points.
+constexpr Duration kResumeGap = 10s;
 // It must leave time for a join. Visitors who come meanwhile cost memory only.
 constexpr Duration kLongestHold = 4s;
 constexpr std::size_t kMostHeld = 1024;
@@ -25,34 +25,60 @@ constexpr auto kStandingByPause = 500ms;
 
 }  // namespace
 
-void Reception::receive(Introduction introduction) {
+void Reception::read(const Introduction& introduction,
+                     std::function<void(std::shared_ptr<const HostHandshake>)> done) {
   const auto pattern = sessions_.is_private() ? noise::Pattern::kIk : noise::Pattern::kNk;
-  // What does not open as a hello is given back.
-  using Opened = std::variant<std::shared_ptr<const HostHandshake>, Bytes>;
-  auto read = [context = HandshakeContext{service_, introduction.point->token.bytes},
+  auto open = [context = HandshakeContext{service_, introduction.point->token.bytes},
                point = introduction.point, pattern, claiming = ever_early_,
-               sealed = std::move(introduction.sealed)]() -> Opened {
+               sealed = introduction.sealed] {
     auto handshake = point->leeway
                          ? HostHandshake::read_blind(context, point->key, sealed, claiming)
                          : HostHandshake::read(context, point->key, pattern, sealed);
-    if (!handshake) return sealed;
-    return std::make_shared<const HostHandshake>(std::move(*handshake));
+    return handshake ? std::make_shared<const HostHandshake>(std::move(*handshake)) : nullptr;
   };
-  Visit& visit = visits_.add(std::make_unique<Visit>(Visit{std::move(introduction)}));
-  origin_.workers().compute(std::move(read), lifetime_.guard([this, &visit](Opened opened) {
-    if (const auto* other = std::get_if<Bytes>(&opened)) return consider_knock(visit, *other);
-    visit.handshake = std::get<0>(std::move(opened));
-    consider(visit);
-  }));
+  origin_.workers().compute(std::move(open), lifetime_.guard(std::move(done)));
 }
 
-void Reception::consider_knock(Visit& visit, ByteSpan sealed) {
+void Reception::read_ahead(const Introduction& introduction,
+                           const std::function<void(Introduction::Preview)>& done) {
+  // A blind hello resumes nothing.
+  if (introduction.point->leeway || !sessions_.has_streams()) return;
+  read(introduction, [this, done](std::shared_ptr<const HostHandshake> hello) {
+    const bool goes_first = hello && hurried_by(*hello) != nullptr;
+    if (goes_first) last_resume_ = origin_.loop().now();
+    done({std::move(hello), goes_first});
+  });
+}
+
+HostTunnel* Reception::hurried_by(const HostHandshake& handshake) {
+  const auto& resume = handshake.hello().resume;
+  HostTunnel* tunnel = resume ? sessions_.find(resume->id) : nullptr;
+  const bool hurries = tunnel != nullptr && tunnel->streams() > 0 &&
+                       tunnel->head_starts.left(origin_.loop().now()) > 0 &&
+                       handshake.proves(tunnel->ticket());
+  return hurries ? tunnel : nullptr;
+}
+
+bool Reception::expects_resumes() const { return origin_.loop().now() < last_resume_ + kResumeGap; }
+
+void Reception::receive(Introduction introduction) {
+  Visit& visit = visits_.add(std::make_unique<Visit>(Visit{std::move(introduction)}));
+  const auto go_on = [this, &visit](std::shared_ptr<const HostHandshake> hello) {
+    if (!hello) return consider_knock(visit);
+    visit.handshake = std::move(hello);
+    consider(visit);
+  };
+  const auto& hello = visit.introduction.preview.hello;
+  hello ? go_on(hello) : read(visit.introduction, go_on);
+}
+
+void Reception::consider_knock(Visit& visit) {
   const Introduction& introduction = visit.introduction;
   PointKey& point = *introduction.point;
   std::optional<Bytes> answer;
   if (!point.leeway) {
     point.replays.forget_before(origin_.roster().oldest_unexpired(kLateHello));
-    answer = answer_knock(point, sealed);
+    answer = answer_knock(point, introduction.sealed);
   }
   introduction.answer(answer ? wire::Verdict::kAccepted : wire::Verdict::kGone);
   if (answer) {
@@ -120,8 +146,13 @@ void Reception::admit(Visit& visit) {
   // Not a verdict of busy, after which the points would turn away visitors to every port, and
   // resumes too.
   if (!hello.resume && sessions_.backed_up(hello.port)) return refuse(visit, Reason::kBusy);
-  visit.yields = !hello.resume && rush_.refuses(origin_.loop().now());
-  if (visit.yields) return refuse(visit, Reason::kBusy);
+  if (visit.introduction.preview.goes_first) {
+    HostTunnel* tunnel = hurried_by(*visit.handshake);
+    // Its client has hedged. Another hello has used the last head start, or is being joined.
+    if (tunnel == nullptr || !tunnel->being_joined.expired()) return refuse(visit, Reason::kBusy);
+    tunnel->being_joined = visit.handshake;
+    tunnel->head_starts.spend(origin_.loop().now());
+  }
   auto greeting = promise(visit);
   if (!greeting) return refuse(visit, Reason::kUnknownSession);
   greeting->keeper = visit.introduction.point->keeper;
@@ -162,9 +193,6 @@ std::optional<Reason> Reception::objection(const HostHandshake& handshake) {
   if (const auto& resume = handshake.hello().resume) {
     HostTunnel* tunnel = sessions_.find(resume->id);
     if (tunnel == nullptr || !tunnel->admits(handshake)) return Reason::kUnknownSession;
-    const Time now = origin_.loop().now();
-    const Time previous = std::exchange(tunnel->last_hello, now);
-    if (tunnel->streams() > 0) rush_.note_resume(now, previous, origin_.guard_lost_at(colour_));
   }
   return std::nullopt;
 }
@@ -242,11 +270,6 @@ void Reception::arrive(Visit& visit, std::unique_ptr<Circuit> circuit, ByteSpan 
 }
 
 void Reception::note_busy(std::size_t visitors, bool lately) {
-  if (lately) rush_.note_turned_away(origin_.loop().now());
-  count_busy(visitors, lately);
-}
-
-void Reception::count_busy(std::size_t visitors, bool lately) {
   counts_.busy += visitors;
   if (!lately) return;
   busy_rate_.count(origin_.loop().now(), static_cast<double>(visitors));
@@ -269,8 +292,8 @@ void Reception::send_refusal(Visit& visit, Reason reason) {
   ++counts_.refused;
   wire::Refusal refusal{.reason = reason};
   if (reason == Reason::kBusy) {
-    refusal.retry_after = visit.yields ? kPauseInRush : kBusyPause;
-    count_busy(1, true);
+    refusal.retry_after = kBusyPause;
+    note_busy(1, true);
   }
   if (reason == Reason::kStandingBy) refusal.retry_after = kStandingByPause;
   visit.introduction.refuse(visit.handshake->refuse(refusal));

@@ -5,7 +5,6 @@
 #include "base/rate.h"
 #include "circuit/dial.h"
 #include "intro/desk.h"
-#include "service/resume_rush.h"
 #include "service/sessions.h"
 
 namespace lh {
@@ -25,6 +24,9 @@ class Reception final : public Receiver {
         forget_(origin.loop()) {}
 
   void receive(Introduction introduction) override;
+  void read_ahead(const Introduction& introduction,
+                  const std::function<void(Introduction::Preview)>& done) override;
+  bool expects_resumes() const override;
   std::optional<wire::EarlyStamp> early_stamp() const override;
   // True if that is a change, of which the points must be told.
   bool set_early_data(bool wanted) {
@@ -71,14 +73,17 @@ class Reception final : public Receiver {
     std::unique_ptr<Dial> dial;
     bool takes_early = false;
     bool refused = false;
-    // To a rush of resumes.
-    bool yields = false;
 
     Place place() const { return {handshake->hello().rendezvous, handshake->hello().cookie}; }
   };
 
+  // `done` gets null if it is no hello.
+  void read(const Introduction& introduction,
+            std::function<void(std::shared_ptr<const HostHandshake>)> done);
+  // The session whose streams wait for that hello, if it has a head start left.
+  HostTunnel* hurried_by(const HostHandshake& handshake);
   void consider(Visit& visit);
-  void consider_knock(Visit& visit, ByteSpan sealed);
+  void consider_knock(Visit& visit);
   void hold(Visit& visit);
   void refuse_held(Time held_before);
   void admit(Visit& visit);
@@ -91,7 +96,6 @@ class Reception final : public Receiver {
   void refuse(Visit& visit, wire::Refusal::Reason reason);
   void send_refusal(Visit& visit, wire::Refusal::Reason reason);
   void forget_places();
-  void count_busy(std::size_t visitors, bool lately);
 
   Origin& origin_;
   ServiceKey service_;
@@ -113,7 +117,8 @@ class Reception final : public Receiver {
   Counts counts_;
   Rate busy_rate_{10s};
   Time last_busy_ = Time::min();
-  ResumeRush rush_;
+  // When one that may go first last had to wait.
+  Time last_resume_ = Time::min();
   Lifetime lifetime_;
 };
 

@@ -100,8 +100,7 @@ wire::StreamId ClientTunnel::open_early(std::uint16_t port, ByteSpan sent) {
 }
 
 HostTunnel::HostTunnel(Scheduler& scheduler, SessionBudget& budget, const wire::Greeting& greeting)
-    : Tunnel(std::make_unique<Session>(scheduler, budget, kHostsFirstGuess), greeting),
-      last_hello(scheduler.now()) {
+    : Tunnel(std::make_unique<Session>(scheduler, budget, kHostsFirstGuess), greeting) {
   session_->on_open = [this](wire::StreamId stream, std::uint16_t port) { on_open(stream, port); };
   session_->promise = [this](const wire::frame::Ask& ask) { return promise(ask); };
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/allowance.h"
 #include "circuit/circuit.h"
 #include "session/budget.h"
 #include "session/early.h"
@@ -121,8 +122,11 @@ class HostTunnel final : public Tunnel {
   // must not destroy the tunnel.
   std::function<bool(const wire::frame::Ask&)> promise = [](const auto& /*ask*/) { return false; };
 
-  // The one that began it, or the last that its owner has let resume it.
-  Time last_hello;
+  // How often it may resume ahead of new visitors. A client can break its circuit at will, and
+  // would otherwise outrank all who have paid.
+  Allowance<> head_starts{5min, 3};
+  // The hello that last had one, until its join ends.
+  std::weak_ptr<const HostHandshake> being_joined;
 
   // The port is closed or its backend is down; or, with `busy`, there is no room.
   void refuse(wire::StreamId stream, bool busy = false);

@@ -1,6 +1,5 @@
 // A host's thin line is full, and its queue holds a few packets.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "small_network.h"
 #include "support/setting.h"
@@ -58,12 +57,9 @@ TEST(ThinHost, ResumesItsSessionsBeforeItTakesNewVisitorsWhenItsGuardDies) {
     EXPECT_EQ(streams_left(&SmallNetwork::hosts_guard, seed), kSessions) << seed;
 }
 
-// A known issue: the promise is expected to fail.
-TEST(ThinHost, NewVisitorsCanCrowdOutResumesWhenTheClientsGuardDies) {
-  int reset = 0;
-  for (std::uint64_t seed = 1; seed <= 12 && reset == 0; ++seed)
-    reset = kSessions - streams_left(&SmallNetwork::clients_guard, seed);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reset, 0), "reset");
+TEST(ThinHost, ResumesItsSessionsBeforeItTakesNewVisitorsWhenTheClientsGuardDies) {
+  for (std::uint64_t seed = 1; seed <= setting("LH_SCHEDULES", 12); ++seed)
+    EXPECT_EQ(streams_left(&SmallNetwork::clients_guard, seed), kSessions) << seed;
 }
 
 }  // namespace

@@ -26,11 +26,4 @@ That costs part of a cell, and no join. From the start of `fixes1`, a resume doe
 
 **Cost.** In the first case, 134 of the 450 new visits were served, where 302 had been.
 
-**Left.**
-
-- Resumes still share the points' queues with new hellos, so a flood can keep one out.
-- The loss of a vanguard or of a client's guard begins no rush. A model tester lost 96 of 220 streams so: `ThinHost.NewVisitorsCanCrowdOutResumesWhenTheClientsGuardDies`.
-  A host cannot tell that from a visitor who breaks its own circuits, for whom each paid session would then shut out 16 others.
-- A flooder could [keep a rush going](../service/flooder-keeps-a-rush-going.md).
-
-**Tests.** `ResumeRush.*`, `Instances.AResumeAwaitsTheJoinOfABusyOneThoughItsCallsAreToldBusy`, `ThinHost.ResumesItsSessionsBeforeItTakesNewVisitorsWhenItsGuardDies`.
+**Later.** The loss of a vanguard or of a client's guard began no rush, and a flooder could [keep one going](../service/flooder-keeps-a-rush-going.md). So [resumes now go first](../../resumes-first.md), and `ResumeRush` is gone.

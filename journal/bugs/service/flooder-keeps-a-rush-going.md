@@ -9,3 +9,5 @@
 **Left.** An attacker who held many sessions before the loss can have 16 hellos refused for each.
 
 **Test.** `ResumeRush.ASessionCountsOnceAndOnlyIfItIsFromBeforeTheLoss`. The old rule held for all of those 45 s, as its own test asserted.
+
+**Later.** The rush and its test are gone: [resumes go first](../../resumes-first.md), and nobody is refused for them while there is room.

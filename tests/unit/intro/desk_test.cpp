@@ -21,6 +21,13 @@ class DeskTest : public testing::Test, Receiver, PointCircuit {
   void note_busy(std::size_t visitors, bool lately) override {
     (lately ? busy_lately_ : busy_earlier_) += visitors;
   }
+  // A hello of one byte stands for a resume.
+  void read_ahead(const Introduction& introduction,
+                  const std::function<void(Introduction::Preview)>& done) override {
+    done({.goes_first = introduction.sealed.size() == 1});
+  }
+  bool expects_resumes() const override { return expects_resumes_; }
+  bool backed_up() const override { return backed_up_; }
   void send(ByteSpan message) override {
     ++messages_;
     on_sent_(message);
@@ -49,6 +56,8 @@ class DeskTest : public testing::Test, Receiver, PointCircuit {
   Callback<ByteSpan> on_sent_;
   std::size_t busy_lately_ = 0;
   std::size_t busy_earlier_ = 0;
+  bool expects_resumes_ = false;
+  bool backed_up_ = false;
 };
 
 TEST_F(DeskTest, TheTimeForAJoinCountsFromThePoint) {
@@ -66,6 +75,36 @@ TEST_F(DeskTest, HellosThatTheNetworkHasBunchedCanPassForACrowd) {
   ASSERT_TRUE(forward(0s, 0s));
   ASSERT_TRUE(forward(0s, 2s, wire::kLeastCrowd));
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(received_.back().crowded()), "crowded");
+}
+
+TEST_F(DeskTest, AResumePassesThoseWhoHavePaidAndALineThatIsBackedUp) {
+  backed_up_ = true;
+  ASSERT_TRUE(desk_->take({.forwarded = {{.effort = puzzle::kMaxEffort}}}));
+  clock_.advance(100ms);
+  ASSERT_TRUE(desk_->take({.clock_ms = 100, .forwarded = {{}, {.sealed = {1}}}}));
+  clock_.advance(100ms);
+  ASSERT_EQ(received_.size(), 1U);
+  EXPECT_EQ(received_[0].number, 2U);
+  backed_up_ = false;
+  clock_.advance(100ms);
+  ASSERT_EQ(received_.size(), 3U);
+  EXPECT_EQ(received_[1].number, 0U);
+}
+
+TEST_F(DeskTest, TheCreditStaysUpWhileResumesAreExpected) {
+  wire::Credit credit = 0;
+  on_sent_ = [&](ByteSpan message) {
+    credit = std::get<wire::Answers>(wire::decode<wire::FromHost>(message).value()).credit;
+  };
+  backed_up_ = true;
+  for (const bool expected : {false, true}) {
+    expects_resumes_ = expected;
+    for (int round = 0; round < 3; ++round) {
+      ASSERT_FALSE(forward(0s, 0s));
+      clock_.advance(2s);
+    }
+    EXPECT_EQ(credit, expected ? Desk::kCalmCredit : Desk::kCalmCredit - 3);
+  }
 }
 
 TEST_F(DeskTest, OneThatThePointMaySoonAnswerIsNotStarted) {
