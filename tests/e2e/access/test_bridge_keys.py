@@ -4,7 +4,6 @@ import json
 import shutil
 
 import pytest
-from harness.known import known_issue
 from harness import eventually, run
 
 
@@ -53,7 +52,6 @@ def test_a_bridge_restored_without_a_key_does_not_start_with_another_line(lab, b
 
 
 @pytest.mark.parametrize("lost", ["node.key", "transport/obfs4_state.json"])
-@known_issue
 def test_a_bridge_restored_from_release_040_without_a_key_takes_no_other_line(lab, bridge, lost):
     keep_only_keys(bridge.state)
     keys = bridge.state / "keys"

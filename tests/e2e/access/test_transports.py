@@ -7,7 +7,6 @@ import signal
 import sys
 
 import pytest
-from harness.known import known_issue
 from harness import eventually
 
 # It disguises nothing, and speaks SOCKS4 alone.
@@ -155,7 +154,6 @@ def test_a_removal_is_saved_while_the_transport_runs_unless_the_copy_was_emptied
     assert [file.name for file in kept.rglob("*") if file.is_file()] == ["key"]
 
 
-@known_issue
 def test_what_a_transport_has_just_stored_outlasts_the_bridges_crash(lab, network):
     first = "[ -e key ] || echo old | tee key count restored > spent; found=$(grep . *)"
     bridge = scripted_bridge(lab, network, first + '; echo "$found" > .found', "cat")

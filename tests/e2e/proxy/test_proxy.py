@@ -9,7 +9,6 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 
 import pytest
-from harness.known import known_issue
 from harness.backends import echo
 from harness.clocks import wrong_by
 from harness.program import PATIENCE, eventually, run
@@ -210,7 +209,6 @@ def test_credentials_share_nothing_and_one_identity_shares_a_visit(lab, network,
     assert counts(client)["lookups"] >= 4
 
 
-@known_issue
 def test_credentials_that_await_a_challenge_share_nothing(lab, network, address):
     client = lab.client(network)
     url = f"http://{address}/"

@@ -374,7 +374,6 @@ def test_a_second_run_is_refused_a_port_before_the_first_ones_program_listens(la
     assert second.wait(PATIENCE) == 1 and b"in use" in second.stderr.read()
 
 
-@known_issue
 def test_a_published_port_never_listens_if_its_program_does_not(lab, client):
     place = ("127.0.0.1", lab.port())
     for _ in range(20):
@@ -479,7 +478,6 @@ print(overflows())
     assert int(process.stdout.readline()) < 5
 
 
-@known_issue
 def test_a_crowd_does_not_overflow_a_published_server_that_defers_accepts(lab, client):
     """Those whom its kernel drops wait for TCP to try again, at ever longer gaps."""
     server = DEFERRING + """
@@ -503,7 +501,6 @@ print(overflows())
     assert int(process.communicate(b"\n", PATIENCE)[0]) == 0
 
 
-@known_issue
 def test_one_stuck_worker_of_a_published_server_holds_up_only_its_own_backlog(lab, client):
     server = """
 import socket

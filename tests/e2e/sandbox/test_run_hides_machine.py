@@ -7,7 +7,6 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from harness.known import known_issue
 from harness import PATIENCE, echo, eventually
 from harness.enclosed import Talk, as_user, client_of, inside, needs_root, python
 
@@ -157,7 +156,6 @@ def give_the_user_settings_for_ssh(machine, text):
 
 
 @pytest.mark.parametrize("start", ["user"], indirect=True)
-@known_issue
 def test_ssh_accepts_a_file_of_roots_that_only_the_users_settings_include(start):
     start.machine.shell("echo Port 2 > /etc/team.conf")
     give_the_user_settings_for_ssh(start.machine, "Include /etc/team.conf roots")

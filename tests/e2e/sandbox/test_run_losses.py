@@ -11,7 +11,6 @@ import time
 from contextlib import suppress
 
 import pytest
-from harness.known import known_issue
 from harness import PATIENCE, echo, read_exactly
 from harness.delivery import ALERTS, A_WHILE, HELLO, IN_DOUBT, SEND_AND_END, STATUS_IF_UNREAD
 from harness.delivery import before_setsockopt, command, hang_up_unread, narrow_listener
@@ -166,7 +165,6 @@ print(sent)
 
 
 @pytest.mark.parametrize("last", [b"QUIT", b""], ids=["after_a_message", "alone"])
-@known_issue
 def test_run_tells_of_a_corked_write_that_its_programs_abort_dropped(lab, network, client, last):
     def read_what_came(stream, _):
         arrived.extend(read_to_any_end(stream))
