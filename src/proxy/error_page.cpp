@@ -107,6 +107,17 @@ std::string wrong_port_response() {
   return response_head(kInfo, "", body.size()) + body;
 }
 
+std::string incomplete_response(std::string_view method) {
+  constexpr FaultInfo kInfo{
+      .name = "incomplete", .http_status = 502, .title = "Your upload did not arrive"};
+  const std::string body =
+      page(kInfo, "",
+           paragraph("The connection broke before all of it had been sent, so the site got at most "
+                     "a part.") +
+               paragraph("Send it again."));
+  return response_head(kInfo, "", body.size()) + (method == "HEAD" ? "" : body);
+}
+
 std::string in_doubt_response(std::string_view method) {
   constexpr FaultInfo kInfo{
       .name = "in_doubt", .http_status = 502, .title = "Your request may have arrived"};

@@ -22,5 +22,7 @@ std::string wrong_port_response();
 std::string in_doubt_response(std::string_view method);
 // And for one whose response is not HTTP, or has no sure length.
 std::string bad_gateway_response(std::string_view method);
+// For one whose body had not all left by then.
+std::string incomplete_response(std::string_view method);
 
 }  // namespace lh

@@ -21,7 +21,8 @@ namespace lh {
 class HttpExchange final : public Pipe {
  public:
   // `request` has read its head, of which `head` is the form to send. `rest` arrived after it.
-  // `if_unanswered`, if there is any, takes the place of a reset that comes before any response.
+  // `if_unanswered`, if there is any, takes the place of a reset that comes before any response,
+  // unless the request's body cannot all have arrived, which is then said.
   HttpExchange(std::unique_ptr<Pipe> application, HttpMessage request, std::string_view head,
                ByteSpan rest, Dialect::Reuse reuse, Bytes if_unanswered);
   ~HttpExchange() override;

@@ -148,6 +148,8 @@ def test_every_interface_tells_what_became_of_a_message(lab, is_distant):
             fates = row[3] if is_distant else row[2]
             if way in ("socks", "http") and LOST in fates:
                 fates = {LOST}
+            if way == "http" and row[1] == LONG:
+                word_for[LOST] = "incomplete"
             if word not in {word_for[fate] for fate in fates}:
                 wrong[way, ending] = word
     assert not wrong, str(wrong)

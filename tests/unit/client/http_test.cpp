@@ -167,12 +167,13 @@ struct HttpEnding : testing::Test {
 };
 
 TEST_F(HttpEnding, ALostRequestThatItsProgramWouldRepeatIsInDoubt) {
-  for (const auto& [request, is_kept] : {std::pair{head("POST", "Content-Length: 9\r\n"), false},
+  for (const auto& [request, is_kept] : {std::pair{head("POST", "Content-Length: 4\r\n") + "body", false},
                                          {head("POST", kKeepAlive), true},
                                          {head("GET", kKeepAlive), false},
                                          {head("GET"), true},
                                          {head("HEAD", kKeepAlive), true}}) {
     send(request, is_kept);
+    for (ByteArray<100> block{}; pipe->read(block).status == Transfer::kDone;) continue;
     pipe.reset();
     EXPECT_THAT(told, StartsWith("HTTP/1.1 502 ")) << request;
     EXPECT_THAT(told, HasSubstr("\r\nLanternhouse-Error: in_doubt\r\n"));
@@ -206,6 +207,27 @@ TEST_F(HttpEnding, AResponseThatBreaksItsFramingOnceItHasBegunIsReset) {
   pipe.reset();
   EXPECT_THAT(told, Not(HasSubstr("502")));
   EXPECT_FALSE(dismissed);
+}
+
+TEST_F(HttpEnding, ALostUploadDidNotArriveUnlessItsLastByteHadLeft) {
+  for (const std::string& request :
+       {head("PUT", "Content-Length: 4\r\n") + "body",
+        head("PUT", "Transfer-Encoding: chunked\r\n") + "4\r\nbody\r\n0\r\n\r\n"}) {
+    ByteArray<1> byte{};
+    std::size_t size = 0;
+    for (send(request); pipe->read(byte).status == Transfer::kDone;) ++size;
+    for (std::size_t left = 0; left <= size; ++left) {
+      send(request);
+      for (std::size_t i = 0; i < left; ++i) pipe->read(byte);
+      told.clear();
+      pipe.reset();
+      EXPECT_THAT(told, HasSubstr(left < size ? "Error: incomplete\r\n" : "Error: in_doubt\r\n"));
+    }
+  }
+  send(head("PUT", "Content-Length: 9\r\n") + "half");
+  for (ByteArray<100> block{}; pipe->read(block).status == Transfer::kDone;) continue;
+  pipe.reset();
+  EXPECT_THAT(told, HasSubstr("Error: incomplete\r\n"));
 }
 
 TEST_F(HttpEnding, OnlyASuccessIsResetIfTheRestOfItsRequestIsLost) {
