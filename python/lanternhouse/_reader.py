@@ -8,16 +8,25 @@ from .errors import ResetError
 
 
 class Reader(asyncio.StreamReader):
-    """Keeps a message that ended before a reset. `drain` still raises that, from `exception`."""
+    """Gives all that came before a reset first. `drain` raises that at once, from `exception`."""
 
     _eof: bool
+    _buffer: bytearray
     _late_reset: ResetError | None = None
+    # It is raised once a read needs more than the buffer has.
+    _cut: ResetError | None = None
 
     def set_exception(self, exc: Any) -> None:
-        if self._eof and isinstance(exc, ResetError):
-            self.fail_drain(exc)
+        if isinstance(exc, ResetError) and (self._eof or self._buffer):
+            self._late_reset = self._cut = exc
+            self._wakeup_waiter()  # type: ignore[attr-defined]
         else:
             super().set_exception(exc)
+
+    async def _wait_for_data(self, func_name: str) -> None:
+        if self._cut:
+            raise self._cut
+        await super()._wait_for_data(func_name)  # type: ignore[misc]
 
     def fail_drain(self, error: ResetError) -> None:
         self._late_reset = error
@@ -33,8 +42,6 @@ class Reader(asyncio.StreamReader):
 
 class ServiceReader(Reader):
     """Says when its application has taken all that it was fed, or is waiting for more."""
-
-    _buffer: bytearray
 
     def __init__(self) -> None:
         super().__init__()
@@ -59,4 +66,4 @@ class ServiceReader(Reader):
     # Half a line counts, or a visitor who flushed before the other half would wait for ever.
     async def _wait_for_data(self, func_name: str) -> None:
         self.on_caught_up()
-        await super()._wait_for_data(func_name)  # type: ignore[misc]
+        await super()._wait_for_data(func_name)

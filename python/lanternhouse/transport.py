@@ -160,7 +160,7 @@ class Transport(_FlowControlMixin):
     def _force_close(self, error: Exception | None) -> None:
         # TLS gives up on a peer that is slow to answer its alert, or that sends data first. What
         # the program wrote and closed is still owed, with its end.
-        can_end = isinstance(error, TimeoutError) or self._alert is not None and not self._unsent
+        can_end = isinstance(error, TimeoutError) or self._alert is not None
         if error and can_end and _tls.has_closed(self._protocol) and not self._lost:
             self._has_tls_left, self._tls_error = True, error
             return self.close()
@@ -227,7 +227,9 @@ class Transport(_FlowControlMixin):
         is_ours = is_ending and not (self._events.is_overdue and self._alert == b"")
         (self._events.ending.add if is_ours else self._events.ending.discard)(self._handle)
         low, high = self._limits
-        if self._protocol_paused != (self._unsent_size > (low if self._protocol_paused else high)):
+        # A closed TLS is to hand over its last records and its alert, before it can meet an error.
+        is_full = self._unsent_size > (low if self._protocol_paused else high)
+        if self._protocol_paused != (is_full and not _tls.has_closed(self._protocol)):
             self._protocol_paused = paused = not self._protocol_paused
             self._protocol.pause_writing() if paused else self._protocol.resume_writing()
         if not self._closing or self._unsent or self._lost:

@@ -323,6 +323,26 @@ async def late_write(size, end):
             await lanternhouse.flush(writer)
 
 
+async def read_before_a_reset(who):
+    """The reader pauses, and then takes the bytes a few at a time."""
+    async with Node("a", "network.toml") as host, Node("b", "network.toml") as visitor:
+        listener = await listen(host)
+        ends = [await dial(visitor, listener.address), await listener.accept()]
+        (reader, own_writer), (_, writer) = ends if who == "visitor" else reversed(ends)
+        # An end that a reset follows: it closes, and more comes.
+        writer.write(bytes(1_000_000))
+        writer.close()
+        await writer.wait_closed()
+        own_writer.write(b"unread")
+        await asyncio.sleep(2)
+        received = 0
+        with suppress(lanternhouse.ResetError):
+            while block := await reader.read(1000):
+                received += len(block)
+                await asyncio.sleep(0)
+        assert received == 1_000_000
+
+
 async def close_at_once():
     async def take(listener):
         reader, writer = await listener.accept()

@@ -14,9 +14,13 @@ The handle stays open until the receipt, for up to ten minutes, since the peer's
 
 **Cost.** `Node.close` can take 10 s under TLS. TLS's timeout no longer frees the buffer of a stream whose peer reads nothing: as without TLS, that takes `abort`.
 
-**Left.** `wait_closed` raises asyncio's `TimeoutError` or `SSLError`, as over TCP. Data that meets a close while bytes still wait in Python cuts the stream, with that `SSLError`.
-An alert that was sent ahead of the receipt, and is never read, gives False.
-No fix was tried for either. A closed transport reads nothing, so to send the rest to a peer that goes on talking could turn that error into a hang. And a host sees only whether all was read.
-`test_a_greeting_does_not_cut_a_long_python_tls_upload` and `test_a_python_tls_message_that_is_read_late_without_its_alert_is_no_loss` are expected to fail.
+**A greeting during a long upload.** Data that met a close while bytes still waited in Python cut the stream, at 245,760 of 20,000,000 bytes. Now that is a close like the others.
+Lifting that one condition was not enough, and gave 114,688 bytes: the transport had paused TLS, which so still held its alert, and the close was not recognised. A closed TLS is no longer paused.
+A peer that sends over a window and reads nothing now keeps the stream waiting, as it does without TLS.
+
+**Left.** `wait_closed` raises asyncio's `TimeoutError` or `SSLError`, as over TCP.
+An alert that was sent ahead of the receipt, and is never read, gives False: `test_a_python_tls_message_that_is_read_late_without_its_alert_is_no_loss` is expected to fail.
+That backend reads only once the end has come, so the alert cannot be kept back, and the host then finds a socket that was closed with bytes unread.
+To count the bytes before those as read is [the false receipt](../session/flush-starves-behind-writer.md) that `run --publish` brings about. Nothing else that the host sees tells the two apart.
 
 **Tests.** In `test_library.py`, `test_a_slow_backend_gets_the_end_of_a_python_tls_upload` and `test_a_python_tls_services_answer_outlasts_a_pause`. Each case failed without the fix.

@@ -84,12 +84,15 @@ def test_a_slow_backend_gets_the_end_of_a_python_tls_upload(lab, network, impati
     program.result()
 
 
-@known_issue
 def test_a_greeting_does_not_cut_a_long_python_tls_upload(lab, network):
     size = 20_000_000
     received = int(python_check(lab.folder("app"), network.file, "greeting_meets_tls_upload", size))
-    with promised():
-        assert received == size
+    assert received == size
+
+
+@pytest.mark.parametrize("reader", ["visitor", "service"])
+def test_a_python_reader_gets_all_that_came_before_a_reset(lab, network, reader):
+    python_check(lab.folder("app"), network.file, "read_before_a_reset", reader)
 
 
 @known_issue
