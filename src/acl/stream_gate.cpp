@@ -26,6 +26,8 @@ class StreamGate::Guarded final : public Pipe {
   }
 
   void when_reset(Task task) override { pipe_->when_reset(std::move(task)); }
+  bool is_gated() const override { return reads_.stopped; }
+  bool is_spent() const override { return pipe_->is_spent(); }
   bool misses_nothing() override { return pipe_->misses_nothing(); }
   void shut_down_writing() override { pipe_->shut_down_writing(); }
   void finish() override { pipe_->finish(); }

@@ -209,8 +209,8 @@ int lh_mark_read(lh_stream* stream, uint64_t bytes);
 int lh_stream_key(lh_stream* stream, lh_text* public_key);
 /* Every stream needs one of these two, even after an error. lh_close sends what was written, and
  * then a clean end, or a reset if bytes are left unread. It gives up on a peer that takes nothing
- * for ten minutes, or that has all by then and does not end its own side. lh_reset tells the peer
- * at once that bytes may be missing. */
+ * for ten minutes, or that has all by then and does not end its own side. lh_reset drops what has
+ * not left, and the peer gets a reset behind the rest. */
 int lh_close(lh_stream* stream);
 int lh_reset(lh_stream* stream);
 

@@ -60,6 +60,10 @@ class Stream::OwnPipe final : public Pipe {
   void when_writable(Task task) override { writable_ = std::move(task); }
   void when_reset(Task task) override { reset_ = std::move(task); }
 
+  bool is_spent() const override {
+    const Lock lock(stream_->mutex_);
+    return stream_->cut_ && stream_->out_.empty();
+  }
   Delivery delivery() const override {
     const Lock lock(stream_->mutex_);
     if (stream_->cut_) return Delivery::kLost;

@@ -44,7 +44,11 @@ class StandardPipe final : public Pipe {
       const std::size_t most = std::min<std::size_t>(bytes.size() - done, PIPE_BUF);
       const ssize_t size = ::write(STDOUT_FILENO, &bytes[done], most);
       failed_ = size <= 0;
-      if (failed_) return {Transfer::kFailed};
+      if (failed_) {
+        // Input may never come, and its reader is to hear of this.
+        if (reader_) in_soon_.start(0s, reader_);
+        return {Transfer::kFailed};
+      }
       done += static_cast<std::size_t>(size);
     }
     return {done > 0 ? Transfer::kDone : Transfer::kWouldBlock, done};
@@ -52,6 +56,7 @@ class StandardPipe final : public Pipe {
 
   // A file is always ready, and the loop cannot wait on one.
   void when_readable(Task task) override {
+    reader_ = task;
     if (ready(STDIN_FILENO, POLLIN)) return in_soon_.start(0s, std::move(task));
     in_->when_readable(std::move(task));
   }
@@ -90,6 +95,7 @@ class StandardPipe final : public Pipe {
   bool failed_ = false;
   std::unique_ptr<Socket> in_;
   std::unique_ptr<Socket> out_;
+  Task reader_;
   Timer in_soon_;
   Timer out_soon_;
 };

@@ -31,18 +31,20 @@ struct AnswerFinisher::Answer {
   FileDescriptor rest;
   std::size_t size = 0;
   std::size_t sent = 0;
+  bool is_whole = false;
   std::unique_ptr<Socket> host;
   Timer next_look;
 };
 
 AnswerFinisher::AnswerFinisher(SystemLoop& loop, ControlServer& control) : loop_(loop) {
-  control.handle("finish-answer", {},
-                 [this](const Json& /*request*/, const Reply& reply) { expect(reply); });
+  control.handle("finish-answer", {"cut"}, [this](const Json& request, const Reply& reply) {
+    expect(!request.contains("cut"), reply);
+  });
 }
 
 AnswerFinisher::~AnswerFinisher() = default;
 
-void AnswerFinisher::expect(const Reply& reply) {
+void AnswerFinisher::expect(bool is_whole, const Reply& reply) {
   std::array<int, 2> ends{};
   // The client's own streams keep at least half of the files.
   if (loop_.files().left() < 3 * (answers_.size() + 2) ||
@@ -50,6 +52,7 @@ void AnswerFinisher::expect(const Reply& reply) {
     throw Error("the limit of open files is reached");
   }
   const auto answer = answers_.emplace(answers_.end(), loop_, ends[0]);
+  answer->is_whole = is_whole;
   answer->channel.when(Watch::kReadable, [this, answer] { receive(answer); });
   reply.enclose(FileDescriptor(ends[1]).get());
   reply.send(Json::object());
@@ -81,7 +84,7 @@ void AnswerFinisher::receive(Place answer) {
 // Nothing is read from the socket, since the host would take that for the server's reading.
 void AnswerFinisher::send(Place answer) {
   if (answer->sent == answer->size) {
-    answer->host->shut_down_writing();
+    if (answer->is_whole) answer->host->shut_down_writing();
     return close_once_delivered(answer);
   }
   ByteArray<kBlock> block{};
@@ -102,15 +105,18 @@ void AnswerFinisher::close_once_delivered(Place answer) {
   if (delivery == Delivery::kPending) {
     return answer->next_look.start(kLookEvery, [this, answer] { close_once_delivered(answer); });
   }
-  answer->host->reset_on_close(delivery != Delivery::kDone);
+  answer->host->reset_on_close(!answer->is_whole || delivery != Delivery::kDone);
   answers_.erase(answer);
 }
 
-bool leave_to_client(const Path& state, int socket, ByteSpan rest) {
+bool leave_to_client(const Path& state, int socket, const Pump::Rest& rest) {
   const FileDescriptor file(memfd_create("answer", MFD_CLOEXEC));
-  if (write(file.get(), rest.data(), rest.size()) != std::ssize(rest)) return false;
+  if (write(file.get(), rest.bytes.data(), rest.bytes.size()) != std::ssize(rest.bytes))
+    return false;
   SystemLoop loop;
-  Question question(loop, state, {{"command", "finish-answer"}}, kPatience);
+  Json request{{"command", "finish-answer"}};
+  if (!rest.is_whole) request["cut"] = true;
+  Question question(loop, state, request, kPatience);
   if (question.await(loop).contains("error")) return false;
   const std::vector<FileDescriptor> channel = question.take_enclosed();
   if (channel.size() != 1 || !channel[0]) return false;

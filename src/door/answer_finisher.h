@@ -4,6 +4,7 @@
 
 #include "base/file_descriptor.h"
 #include "control/control.h"
+#include "door/pump.h"
 
 namespace lh {
 
@@ -22,7 +23,7 @@ class AnswerFinisher {
  private:
   struct Answer;
   using Place = std::list<Answer>::iterator;
-  void expect(const Reply& reply);
+  void expect(bool is_whole, const Reply& reply);
   void receive(Place answer);
   void send(Place answer);
   void close_once_delivered(Place answer);
@@ -31,7 +32,8 @@ class AnswerFinisher {
   std::list<Answer> answers_;
 };
 
-// Has the client in `state` write `rest` to `socket`, and then end it. False if it will not.
-bool leave_to_client(const Path& state, int socket, ByteSpan rest);
+// Has the client in `state` write `rest` to `socket`, and then end or reset it. False if it will
+// not.
+bool leave_to_client(const Path& state, int socket, const Pump::Rest& rest);
 
 }  // namespace lh

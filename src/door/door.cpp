@@ -8,6 +8,7 @@
 #include "base/log.h"
 #include "door/door_pipe.h"
 #include "proxy/failure.h"
+#include "session/budget.h"
 #include "wire/codec.h"
 
 namespace lh {
@@ -23,11 +24,10 @@ constexpr Duration kLongestWait = 30s;
 // A client that has just started first fetches the list that the name is from.
 constexpr Duration kAnswerPatience = 90s;
 constexpr Duration kExplainWaitAfter = 5s;
-// For the last bytes of an application that has gone, while the service may be sending without end.
-constexpr Pump::Patience kReceiptPatience{0, 5s};
-// The same where an exit status depends on them. On a thin line the receipt can be a whole window
-// behind.
-constexpr Pump::Patience kWantedReceiptPatience{std::uint64_t{1} << 20, 30s};
+// For the receipt of an application that has gone, while the service may be sending without end.
+constexpr Duration kReceiptWait = 5s;
+// The same where an exit status depends on it. On a thin line it can be a whole window behind.
+constexpr Duration kWantedReceiptWait = 30s;
 
 wire::Version choose_version(const Json& answer) {
   const auto range = answer.value("versions", std::array<wire::Version, 2>{});
@@ -79,7 +79,7 @@ class Door::Passage {
     if (outflow != Outflow::kAwaitsReader || application_.wants_receipt()) {
       alert_patience_.stop();
     } else if (!alert_patience_.running()) {
-      alert_patience_.start(kReceiptPatience.stall, [this] { end(std::nullopt); });
+      alert_patience_.start(kReceiptWait, [this] { end(std::nullopt); });
     }
     return outflow;
   }
@@ -102,9 +102,9 @@ class Door::Passage {
     Pipe& socket = *far;
     if (streams) far = door_pipe(door_.loop_, std::move(far), DoorSide::kDoor);
     Pump& pump = pump_.emplace(door_.loop_, std::move(near_), std::move(far));
-    pump.patience_for_near = [this, streams] {
-      if (!streams) return Pump::Patience{0, 0s};
-      return application_.wants_receipt() ? kWantedReceiptPatience : kReceiptPatience;
+    pump.receipt_wait = [this](std::uint64_t dropped) -> std::optional<Duration> {
+      if (!application_.wants_receipt()) return kReceiptWait;
+      return dropped < kBaseWindow ? std::nullopt : std::optional(kWantedReceiptWait);
     };
     pump.on_ended = [this](bool clean) {
       end(clean ? std::nullopt : std::optional<std::string>(kCut));

@@ -83,6 +83,8 @@ class DoorPipe final : public Pipe {
     return said_ == to_say_ && headers_.empty() ? delivery : Delivery::kPending;
   }
 
+  bool is_sending() const override { return socket_->is_sending(); }
+
   bool passes_on() const override { return true; }
   void ask(std::uint64_t offset) override {
     to_say_.question = offset;

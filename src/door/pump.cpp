@@ -43,15 +43,16 @@ Outflow Pump::wind_up(End from) {
   return Outflow::kDelivered;
 }
 
-std::optional<ByteSpan> Pump::rest_from(End from, std::size_t most) {
+std::optional<Pump::Rest> Pump::rest_from(End from, std::size_t most) {
   Source& source = sources_.at(from);
-  if (splice_.is_broken(from) || splice_.is_broken(Splice::other(from))) return std::nullopt;
-  if (splice_.receiving(from).is<receiving::Done>()) return source.held;
+  if (splice_.is_broken(Splice::other(from))) return std::nullopt;
+  if (splice_.receiving(from).is<receiving::Done>()) return Rest{source.held, true};
   // While it waits for the source, it would not notice bytes that are taken here.
-  for (ByteArray<kBlock> block{}; !source.is_quiet && source.held.size() <= most;) {
+  if (source.is_quiet) return Rest{source.held};
+  for (ByteArray<kBlock> block{}; source.held.size() <= most;) {
     const Transfer got = source.pipe->read(block);
-    if (got.status == Transfer::kEnded) return source.held;
-    if (got.status != Transfer::kDone) break;
+    if (got.status != Transfer::kDone)
+      return Rest{source.held, got.status == Transfer::kEnded && !splice_.is_broken(from)};
     append(source.held, ByteSpan(block).first(got.size));
   }
   return std::nullopt;
@@ -93,7 +94,7 @@ void Pump::flush(End from) {
   if (sent.status == Transfer::kFailed) {
     splice_.take_reset(to);
     // Receipts may be behind these bytes.
-    source.dropped += std::exchange(source.held, {}).size();
+    splice_.dropped(from, std::exchange(source.held, {}).size());
     return source.pipe->when_readable(again);
   }
   const auto first = source.held.begin();
@@ -103,13 +104,8 @@ void Pump::flush(End from) {
 }
 
 void Pump::settle() {
-  for (const End end : {kNear, kFar}) {
-    if (!splice_.is_broken(end)) continue;
-    const Patience patience = end == kNear ? patience_for_near() : Patience();
-    if (sources_.at(Splice::other(end)).dropped >= patience.dropped) {
-      splice_.hurry(end, patience.stall);
-    }
-  }
+  if (receipt_wait && splice_.is_broken(kNear))
+    splice_.limit_receipt_wait(kNear, receipt_wait(splice_.dropped(kFar)));
   const Splice::Outcome outcome = splice_.settle();
   if (outcome == Splice::Outcome::kOpen) return;
   on_ended(outcome == Splice::Outcome::kClean || sources_[kNear].pipe->misses_nothing());

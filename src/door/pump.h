@@ -12,12 +12,11 @@ enum class Outflow { kDelivered, kAwaitsWriter, kAwaitsReader };
 class Pump {
  public:
   using End = Splice::End;
-  // For the last bytes of a side that has been reset. They may take any time, until the other side
-  // has sent `dropped` bytes in vain, since it may then never read. After that they may stand
-  // still for only so long.
-  struct Patience {
-    std::uint64_t dropped = 1;
-    Duration stall = kLastBytesPatience;
+  // What one side has sent that is not yet passed on.
+  struct Rest {
+    ByteSpan bytes;
+    // Its clean end follows. Otherwise it has been reset, or has no more for now.
+    bool is_whole = false;
   };
 
   // It starts copying from `near` to `far`.
@@ -29,13 +28,14 @@ class Pump {
   // For when the program at that side has ended. Once all that it sent is delivered, with its end,
   // the other side will be closed without a reset.
   Outflow wind_up(End from);
-  // Reads ahead, and gives all from that side that is not yet passed on. Nothing unless its end has
-  // come within about `most` bytes, and neither side is broken. Copying goes on as before.
-  std::optional<ByteSpan> rest_from(End from, std::size_t most);
+  // Reads ahead as far as it can. Nothing if there is more than about `most`, or the other side is
+  // broken. Copying goes on as before.
+  std::optional<Rest> rest_from(End from, std::size_t most);
   std::size_t held(End from) const { return sources_.at(from).held.size(); }
   std::uint64_t passed(End from) const { return splice_.passed(from); }
 
-  std::function<Patience()> patience_for_near = [] { return Patience(); };
+  // See Splice::limit_receipt_wait. For `near`, given how much `far` has sent it in vain.
+  std::function<std::optional<Duration>(std::uint64_t)> receipt_wait;
   // Once. Whether both directions ended cleanly, and each side has every byte, or else `near`
   // misses nothing.
   Callback<bool> on_ended;
@@ -44,8 +44,6 @@ class Pump {
   struct Source {
     std::unique_ptr<Pipe> pipe;
     Bytes held;
-    // Since the other side was reset.
-    std::uint64_t dropped = 0;
     bool is_quiet = false;
   };
 

@@ -35,7 +35,6 @@ class HttpExchange final : public Pipe {
   void when_reset(Task task) override;
   void finish() override;
   Delivery delivery() const override;
-  Unread left_unread() override { return application_ ? application_->left_unread() : Unread(); }
 
   std::optional<BrowserHeaders> browser;
 

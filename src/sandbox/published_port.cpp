@@ -20,8 +20,6 @@ constexpr std::uint16_t kFirstSourcePort = 32768;
 constexpr Duration kLongestStall = 60s;
 // For the kernel to give up all that the program left in a socket.
 constexpr int kMostLooksForEnd = 20;
-// A program that writes more than this after its host has gone may never read.
-constexpr Pump::Patience kHostsLastBytes{std::uint64_t{256} << 10, 0s};
 
 }  // namespace
 
@@ -63,7 +61,7 @@ Outflow PublishedPort::wind_up() {
       visit.stalled_since = loop_.now();
     }
     if (!visit.is_kept && loop_.now() - visit.stalled_since > kLongestStall) keep_for_client(visit);
-    const bool dropped = visit.looks_for_end > kMostLooksForEnd;
+    const bool dropped = !visit.is_kept && visit.looks_for_end > kMostLooksForEnd;
     if (!dropped && !visit.is_kept) all = std::max(all, sending);
     dropped_any_ |= dropped;
     return dropped;
@@ -73,10 +71,12 @@ Outflow PublishedPort::wind_up() {
 
 void PublishedPort::keep_for_client(Visit& visit) {
   const std::size_t held = visit.pump->held(Splice::kFar);
-  visit.is_kept = visit.pump->rest_from(Splice::kFar, room_).has_value();
+  const auto rest = visit.pump->rest_from(Splice::kFar, room_);
   const std::size_t more = visit.pump->held(Splice::kFar) - held;
   room_ -= std::min(room_, more);
-  if (!visit.is_kept && more == 0) ++visit.looks_for_end;
+  if (more == 0) ++visit.looks_for_end;
+  // With no end, a process that the program left behind holds the connection, or has reset it.
+  visit.is_kept = rest && (rest->is_whole || visit.looks_for_end > kMostLooksForEnd);
 }
 
 Fate PublishedPort::hand_over(const Path& state) {
@@ -169,7 +169,6 @@ void PublishedPort::join(std::error_code error) {
   place->host_descriptor = descriptor_of(*place->host);
   auto outside = host_pipe(loop_, std::move(place->host));
   Pump& pump = place->pump.emplace(loop_, std::move(outside), std::move(program));
-  pump.patience_for_near = [] { return kHostsLastBytes; };
   pump.on_ended = [this, place](bool /*clean*/) {
     // A server that takes one at a time now turns to the next, whose end waits on our seeing that.
     const auto next = std::next(place);

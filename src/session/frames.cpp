@@ -34,7 +34,7 @@ template <class Use>
 bool Session::with_stream(wire::StreamId id, Use use) {
   if (id >= wire::StreamId{opened_}) return false;
   Stream* stream = find(id);
-  if (stream == nullptr) return true;
+  if (stream == nullptr || stream->is_cut()) return true;
   const bool unconfirmed = side_ == Side::kClient && requests_.contains(id);
   return !unconfirmed && use(*stream);
 }
@@ -131,9 +131,9 @@ bool Session::take_answer(wire::StreamId id, OpenOutcome outcome) {
 
 bool Session::take_reset(wire::StreamId id) {
   // A host says Opened before it delivers a byte.
-  const bool confirmed = side_ == Side::kClient && !requests_.contains(id);
+  const bool confirmed = !requests_.contains(id);
   if (side_ == Side::kClient) answer(id, OpenOutcome::kDeclined);
-  // A backend may answer and close with the request unread, which resets the connection.
+  // An application may write and close with bytes unread, which resets the connection.
   if (Stream* stream = find(id)) confirmed ? stream->reset_after_delivery() : stream->take_reset();
   return id < wire::StreamId{opened_};
 }

@@ -52,10 +52,12 @@ std::size_t Inbox::consume(std::size_t size) {
   return size - local;
 }
 
-void Inbox::clear() {
+std::size_t Inbox::clear() {
+  const std::size_t held = share_.held();
   chunks_.clear();
   taken_ = local_ = 0;
-  share_.release(share_.held());
+  share_.release(held);
+  return held;
 }
 
 bool Inbox::starts_holding_back() {

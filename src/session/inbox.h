@@ -23,7 +23,8 @@ class Inbox {
   ByteSpan front() const { return ByteSpan(chunks_.front()).subspan(taken_); }
   // Returns how many of them came from the far side.
   std::size_t consume(std::size_t size);
-  void clear();
+  // Returns how many it held.
+  std::size_t clear();
 
   // True once, when the far side is to be asked to leave kHeldBack of its credit unused.
   bool starts_holding_back();

@@ -4,7 +4,7 @@
 
 namespace lh {
 
-// How long an end or a reset waits for the bytes before it, where their reader may never read.
+// How long an end or a reset waits for word that the bytes before it have been read.
 inline constexpr Duration kLastBytesPatience = 2s;
 
 // The kernel has no event for an acknowledgement or a read, so it is asked, ever more seldom.
@@ -24,6 +24,8 @@ class StreamSide {
   virtual void finish() = 0;
   // As on a Socket. A side that has no buffer of its own is never pending.
   virtual Delivery delivery() const { return Delivery::kDone; }
+  // Whether a reset would now discard bytes that it has been given.
+  virtual bool is_sending() const { return delivery() == Delivery::kPending; }
 
   // Of what it is given. A side that leads to another splice of ours passes on what that has
   // `confirmed`. Any other faces the reader, and tells of its `reading`, as a Socket does.
@@ -65,6 +67,10 @@ class Pipe : public StreamSide {
   // For when its stream is cut: whether it has every receipt that it wants, and awaits no more
   // bytes.
   virtual bool misses_nothing() { return false; }
+  // Its last read would block only because a gate is shut, so more may come even after a reset.
+  virtual bool is_gated() const { return false; }
+  // It has been reset, and is known to have no more to give. That reset then needs no credit.
+  virtual bool is_spent() const { return false; }
   // As on a Socket.
   virtual Unread left_unread() { return {}; }
 

@@ -80,8 +80,7 @@ Stream& Session::add_stream(Request request) {
   busy_ = true;
   requests_.emplace(id, std::move(request));
   Stream::Owner& owner = *this;
-  return streams_.try_emplace(id, id, owner, scheduler_, line_, budget_, side_ == Side::kHost)
-      .first->second;
+  return streams_.try_emplace(id, id, owner, scheduler_, line_, budget_, side_).first->second;
 }
 
 bool Session::accepts_streams() const {
@@ -179,6 +178,10 @@ void Session::drain() {
 }
 
 void Session::abort() {
+  // Nothing more is to be written out for it.
+  for (auto& [id, stream] : streams_) {
+    if (stream.attached() && !stream.over() && !stream.outlives_line()) stream.take_reset();
+  }
   end();
   wake();
 }
@@ -193,7 +196,7 @@ void Session::end() {
     if (stream.over() || stream.outlives_line()) continue;
     // One that has just been confirmed still owes its application the reply.
     const bool confirming = side_ == Side::kClient && answered_.contains(id);
-    confirming ? stream.reset_after_delivery() : stream.take_reset();
+    stream.attached() || confirming ? stream.reset_after_delivery() : stream.take_reset();
   }
   while (!requests_.empty()) answer(requests_.begin()->first, OpenOutcome::kLost);
 }

@@ -3,6 +3,15 @@
 #include "base/backoff.h"
 
 namespace lh {
+namespace {
+
+// More than a reader sends in acknowledgements and keep-alives.
+constexpr std::uint64_t kMostDropped = 64 << 10;
+// For a side that has written more than that in vain, to take the next of the last bytes. It may be
+// blocked in a write, and then only the reset will wake it.
+constexpr Duration kWriterPatience = 10s;
+
+}  // namespace
 
 Splice::Splice(Scheduler& scheduler, Task wake, KeepsEnd keeps_end)
     : scheduler_(scheduler), wake_(std::move(wake)), keeps_end_(keeps_end), next_poll_(scheduler) {}
@@ -16,8 +25,10 @@ void Splice::attach(End end, StreamSide& side, Confirms confirms) {
 void Splice::moved(End from, std::size_t size) {
   Half& in = halves_.at(from);
   in.passed += size;
-  in.sending.give_up_at(Time::max());
+  in.sending.stop_waiting();
 }
+
+bool Splice::writes_in_vain(End from) const { return dropped(from) >= kMostDropped; }
 
 void Splice::take_end(End from) { halves_.at(from).receiving.take_end(); }
 
@@ -45,10 +56,11 @@ void Splice::notice_reset(End end) {
   if (!has_everything || (half.receiving.has_more() && end != keeps_end_)) take_reset(end);
 }
 
-void Splice::hurry(End end, Duration patience) {
-  if (!is_broken(end)) return;
-  Sending& state = halves_.at(end).sending;
-  state.give_up_at(std::min(state.deadline(), scheduler_.now() + patience));
+void Splice::tell_loss(End broken) {
+  const End rest = other(broken);
+  look(rest);
+  const Confirmed& last = confirmed(rest);
+  if (!last.is_pending(passed(rest))) tell(rest, {last.read, last.unseen, true});
 }
 
 void Splice::look(End from) {
@@ -116,8 +128,8 @@ void Splice::pass_end(End from) {
   const bool owed = awaits_receipt(from) && !is_broken(from);
   if (owed && !out.side->passes_on() && in.confirmed.is_pending(in.passed)) {
     const Time now = scheduler_.now();
-    out.sending.hold_end(now + kLastBytesPatience);
-    if (!out.receiving.has_more() || now < out.sending.deadline()) return;
+    out.sending.hold_end(now);
+    if (!out.receiving.has_more() || out.sending.waited(now) < kLastBytesPatience) return;
   }
   out.side->shut_down_writing();
   out.sending.end();
@@ -150,9 +162,16 @@ bool Splice::finish() {
 
 bool Splice::reset_is_due(End broken) {
   const End rest = other(broken);
-  const Half& gone = halves_.at(broken);
+  Half& gone = halves_.at(broken);
   const Half& left = halves_.at(rest);
-  if (scheduler_.now() >= gone.sending.deadline()) return true;
+  const auto waited = [&] { return gone.sending.waited(scheduler_.now()); };
+  const bool owes_bytes =
+      !is_broken(rest) &&
+      (!gone.receiving.is<receiving::Done, receiving::Cut>() || left.side->is_sending());
+  if (owes_bytes ? writes_in_vain(rest) && waited() >= kWriterPatience
+                 : gone.receipt_wait && waited() >= *gone.receipt_wait) {
+    return true;
+  }
   // An exit status may depend on it.
   const bool awaited = !gone.side->passes_on() && awaits_receipt(broken);
   // With both reset, the visitor's side decides: its receipt may be among the other's last bytes.
@@ -162,15 +181,10 @@ bool Splice::reset_is_due(End broken) {
     // The other side is told what this one had read.
     look(rest);
     const ReadState last = left.confirmed.up_to(left.passed);
-    if (last == ReadState::kPending) {
-      hurry(broken, kLastBytesPatience);
-      return false;
-    }
-    if (last == ReadState::kRead) tell(rest, {left.confirmed.read, left.confirmed.unseen, true});
+    if (last == ReadState::kPending) return !owes_bytes && waited() >= kLastBytesPatience;
+    if (last == ReadState::kRead) tell_loss(broken);
   }
-  // A reset discards what the kernel has not yet sent.
-  return !awaited && !gone.receiving.is<receiving::Ended>() &&
-         left.side->delivery() != Delivery::kPending;
+  return !owes_bytes && !awaited && left.side->delivery() != Delivery::kPending;
 }
 
 bool Splice::needs_polling() const {

@@ -10,7 +10,8 @@ namespace lh {
 // Decides how a stream between two sides ends, wherever we join two. Its owner moves the bytes,
 // reports what happened, and then calls `settle`. The rules are in docs/protocol/session.md:
 //
-// - An end or a reset is passed on behind the bytes that came before it.
+// - An end or a reset is passed on behind the bytes that came before it, however slowly they are
+//   read. Only a side that keeps writing in vain is told sooner, since it may never read.
 // - Only the side that faces the reader says what was read. All others pass that on.
 class Splice {
  public:
@@ -31,6 +32,8 @@ class Splice {
 
   // The other side has taken that many more of this one's bytes.
   void moved(End from, std::size_t size);
+  // The other side has been reset, so that many of this one's bytes went nowhere.
+  void dropped(End from, std::size_t size) { halves_.at(from).dropped += size; }
   void take_end(End from);
   // Nothing that has come from that side is left to move.
   void drain(End from);
@@ -39,8 +42,12 @@ class Splice {
   void take_cut(End from);
   // For Pipe::when_reset, which a socket that was closed long ago also brings about.
   void notice_reset(End end);
-  // If that side has been reset, the other is too unless bytes move within that time.
-  void hurry(End end, Duration patience);
+  // If that side is reset: how long receipts are awaited, once its bytes have been passed on.
+  void limit_receipt_wait(End end, std::optional<Duration> limit) {
+    halves_.at(end).receipt_wait = limit;
+  }
+  // Tells the other side that a broken one will read no more, once it is known what it had read.
+  void tell_loss(End broken);
   // Brings `confirmed` up to date, though nobody has asked.
   void look(End from);
   // A reader that has been slow may be about to read.
@@ -53,6 +60,8 @@ class Splice {
   bool is_broken(End end) const { return halves_.at(end).sending.is<sending::Broken>(); }
   // Of what came from that side: how far it has been passed on, and what became of it.
   std::uint64_t passed(End from) const { return halves_.at(from).passed; }
+  std::uint64_t dropped(End from) const { return halves_.at(from).dropped; }
+  bool writes_in_vain(End from) const;
   const Confirmed& confirmed(End from) const { return halves_.at(from).confirmed; }
   bool awaits_receipt(End from) const { return confirmed(from).is_pending(halves_.at(from).asked); }
 
@@ -63,8 +72,10 @@ class Splice {
     Receiving receiving;
     Sending sending;
     std::uint64_t passed = 0;
+    std::uint64_t dropped = 0;
     std::uint64_t asked = 0;
     Confirmed confirmed;
+    std::optional<Duration> receipt_wait;
   };
 
   void pass_question(End from);

@@ -3,9 +3,6 @@
 namespace lh::session {
 namespace {
 
-// An answer is passed on ahead of its reset unless it stands still for this long. Credit and the
-// kernel both show a reader's progress only in steps of 128 KiB or more.
-constexpr Duration kAnswerPatience = 10s;
 // How long a reader may stand still while bytes wait for its receipt, if its reads are seen or not.
 constexpr Duration kFirstPause = 500ms;
 constexpr Duration kFirstBlindPause = 8s;
@@ -15,17 +12,19 @@ constexpr int kFlowPerPause = 16;
 }  // namespace
 
 Stream::Stream(wire::StreamId id, Owner& owner, Scheduler& scheduler, Line& line,
-               SessionBudget& budget, bool of_host)
+               SessionBudget& budget, Side side)
     : id_(id),
       owner_(owner),
       line_(line),
-      of_host_(of_host),
+      side_(side),
       inbox_(budget,
              [this] {
-               evicted_ = true;
+               if (!over()) life_ = Life::kEvicted;
                want_delivery();
              }),
-      splice_(scheduler, [this] { want_delivery(); }) {
+      splice_(
+          scheduler, [this] { want_delivery(); },
+          of_host() ? Splice::KeepsEnd(kFar) : std::nullopt) {
   splice_.attach(kFar, *this);
 }
 
@@ -40,9 +39,10 @@ void Stream::want_collection(bool was_quiet) {
 
 void Stream::attach(std::unique_ptr<Pipe> pipe, ByteSpan to_pipe) {
   pipe_ = std::move(pipe);
-  splice_.attach(kNear, *pipe_, of_host_ ? Splice::Confirms::kReading : Splice::Confirms::kArrival);
+  splice_.attach(kNear, *pipe_,
+                 of_host() ? Splice::Confirms::kReading : Splice::Confirms::kArrival);
   // A backend may read and reset before any question has come.
-  if (of_host_) pipe_->ask(0);
+  if (of_host()) pipe_->ask(0);
   splice_.look(kNear);
   pipe_->when_reset([this] {
     splice_.notice_reset(kNear);
@@ -69,7 +69,11 @@ void Stream::mind_budget() {
 bool Stream::take_data(ByteSpan data) {
   if (!expects_data()) return false;
   received_ += data.size();
-  if (splice_.is_broken(kNear) || evicted_) return true;
+  if (life_ == Life::kEvicted) return true;
+  if (splice_.is_broken(kNear)) {
+    splice_.dropped(kFar, data.size());
+    return true;
+  }
   if (!pipe_full_) want_delivery();
   if (pipe_) mind_budget();
   return inbox_.add(data);
@@ -103,13 +107,12 @@ bool Stream::take_credit(std::uint32_t bytes) {
   if (usable_credit() == 0) want_collection();
   if (bytes == 0) held_back_ = kHeldBack;
   credit_ += bytes;
-  if (usable_credit() > 0) splice_.moved(kNear, 0);
   return credit_ <= kMostWindow;
 }
 
 void Stream::take_reset() {
-  if (pipe_ && !evicted_) write_out();
-  over_ = true;
+  if (pipe_ && life_ == Life::kLive) write_out();
+  life_ = Life::kOver;
   want_delivery();
 }
 
@@ -119,8 +122,8 @@ void Stream::reset_after_delivery() {
 }
 
 void Stream::reset() {
-  if (!std::exchange(over_, true) && !is_cut()) {
-    if (of_host_) send_receipt(splice_.confirmed(kFar));
+  if (std::exchange(life_, Life::kOver) != Life::kOver && !is_cut()) {
+    if (of_host()) send_receipt(splice_.confirmed(kFar));
     line_.send(wire::frame::Reset{id_});
   }
   want_delivery();
@@ -131,7 +134,7 @@ void Stream::reset() {
 // so they then flow for a long time, before a more patient try.
 bool Stream::pauses_for_receipt(Time now) {
   if (splice_.awaits_receipt(kFar) && !inbox_.empty()) splice_.look(kFar);
-  if (!splice_.awaits_receipt(kFar)) {
+  if (!splice_.awaits_receipt(kFar) || is_cut()) {
     pause_.reset();
     return false;
   }
@@ -164,28 +167,33 @@ void Stream::write_out() {
 
 void Stream::deliver(Time now) {
   delivery_wanted_ = false;
-  if (evicted_ && !over_) reset();
-  if (over_ || !pipe_) return;
+  if (life_ == Life::kEvicted) reset();
+  if (over() || !pipe_) return;
   if (!pauses_for_receipt(now)) write_out();
-  if (expects_data() && !splice_.is_broken(kNear)) {
+  if (expects_data() && !is_cut() && !splice_.is_broken(kNear)) {
     if (const std::uint32_t credit = inbox_.grant(now, line_.round_trip().least())) {
       volunteer_receipt();
       line_.send(wire::frame::Credit{id_, credit}, kBusyAckDelay);
     }
   }
-  if (is_cut() && pipe_->delivery() == Delivery::kPending) note_reading();
   settle();
+  if (is_cut() && !over()) drop_input();
 }
 
-// A reader on this machine can be seen to go on, long before its socket takes any more.
-void Stream::note_reading() {
-  const std::size_t unread = pipe_->left_unread().bytes;
-  if (unread < std::exchange(unread_, unread)) splice_.moved(kFar, 0);
+// Enough to learn whether the application is a writer. More would let it think that all had left.
+void Stream::drop_input() {
+  ByteArray<4096> block{};
+  while (splice_.receiving(kNear).has_more() && !splice_.writes_in_vain(kNear)) {
+    const Transfer read = pipe_->read(block);
+    if (read.status != Transfer::kDone) return take_read_failure(read.status);
+    splice_.dropped(kNear, read.size);
+    heard_.lost = true;
+  }
 }
 
 void Stream::collect(MutableBytes scratch) {
   collection_wanted_ = false;
-  if (over_ || is_cut() || !splice_.receiving(kNear).has_more()) return;
+  if (over() || is_cut() || !splice_.receiving(kNear).has_more()) return;
   if (!unsent_.empty()) {
     line_.send_data(id_, std::exchange(unsent_, {}));
     if (our_question_ > 0) ask(our_question_);
@@ -204,41 +212,59 @@ void Stream::read_once(MutableBytes scratch) {
     splice_.moved(kNear, read.size);
     // Even after a short read, so that an end that is already there shares the last cell.
     want_collection();
-  } else if (splice_.is_broken(kNear) || read.status == Transfer::kFailed) {
-    splice_.take_cut(kNear);
-  } else if (read.status == Transfer::kWouldBlock) {
-    pipe_->when_readable([this] { want_collection(true); });
   } else {
+    take_read_failure(read.status);
+  }
+}
+
+void Stream::take_read_failure(Transfer::Status status) {
+  if (status == Transfer::kEnded) {
     splice_.take_end(kNear);
     splice_.drain(kNear);
+  } else if (status == Transfer::kFailed || (splice_.is_broken(kNear) && !pipe_->is_gated())) {
+    splice_.take_cut(kNear);
+  } else {
+    pipe_->when_readable([this] { want_collection(true); });
   }
 }
 
 void Stream::settle() {
-  if (splice_.is_broken(kNear)) inbox_.clear();
-  if (inbox_.empty() && !evicted_) splice_.drain(kFar);
-  splice_.hurry(kFar, kAnswerPatience);
-  // What a backend wrote before it reset waits for credit. What a visitor wrote does not.
-  const bool has_more = splice_.receiving(kNear).has_more();
-  if (!has_more || usable_credit() == 0) {
-    splice_.hurry(kNear, of_host_ ? kAnswerPatience : Duration::zero());
+  const bool is_broken = splice_.is_broken(kNear);
+  if (is_broken) splice_.dropped(kFar, inbox_.clear());
+  if (is_broken && unsent_.empty() && pipe_->is_spent()) splice_.take_cut(kNear);
+  if (inbox_.empty() && life_ == Life::kLive) {
+    is_cut() && expects_data() ? splice_.take_cut(kFar) : splice_.drain(kFar);
   }
+  // To wait for the line, or at a gate, is not to wait for the reader.
+  const bool may_send = is_broken && splice_.receiving(kNear).has_more() && usable_credit() > 0;
+  if (may_send) splice_.moved(kNear, 0);
+  // A visitor that has left needs no receipt, and its backend may never read.
+  if (!of_host() || splice_.writes_in_vain(kFar)) splice_.limit_receipt_wait(kNear, 0s);
+  // An application that is in a flush will not read until that has failed.
+  if (is_cut() && pipe_full_ && heard_.is_pending(our_question_)) heard_.lost = true;
+
   const Splice::Outcome outcome = splice_.settle();
   if (outcome == Splice::Outcome::kReset) return reset();
-  over_ = outcome == Splice::Outcome::kClean;
-  if (splice_.is_broken(kNear) && usable_credit() > 0) want_collection();
+  if (outcome == Splice::Outcome::kClean) life_ = Life::kOver;
+  if (splice_.is_broken(kNear) && usable_credit() > 0 && !pipe_->is_gated()) want_collection();
   if (pause_ && !splice_.awaits_receipt(kFar)) want_delivery();
+  if (!is_cut() && told_.is_pending(their_question_)) answer_question();
+}
 
+void Stream::answer_question() {
+  // The reset would say so, but it waits for a visitor who may in turn be waiting for this.
+  const bool is_last_word = of_host() && splice_.is_broken(kNear);
+  if (is_last_word && splice_.dropped(kFar) > 0) splice_.tell_loss(kNear);
   const Confirmed& confirmed = splice_.confirmed(kFar);
-  if (is_cut() || !told_.is_pending(their_question_)) return;
-  if (confirmed.up_to(their_question_) > ReadState::kUnseen) return;
+  const ReadState reading = confirmed.up_to(their_question_);
+  if (reading == ReadState::kPending || (reading == ReadState::kLost && !is_last_word)) return;
   // Every client says the same, or a service could tell how its visitor's machine is set up.
-  send_receipt(of_host_ ? confirmed : Confirmed{.unseen = their_question_});
+  send_receipt(of_host() ? confirmed : Confirmed{.unseen = their_question_});
 }
 
 // It shares the cell of the frame that follows, so that a later break costs the visitor nothing.
 void Stream::volunteer_receipt() {
-  if (!of_host_) return;
+  if (!of_host()) return;
   splice_.look(kFar);
   send_receipt(splice_.confirmed(kFar), kAckDelay);
 }

@@ -3,6 +3,7 @@
 #include "session/inbox.h"
 #include "session/line.h"
 #include "session/splice.h"
+#include "session/watchdog.h"
 
 namespace lh::session {
 
@@ -22,7 +23,7 @@ class Stream final : private StreamSide {
   };
 
   Stream(wire::StreamId id, Owner& owner, Scheduler& scheduler, Line& line, SessionBudget& budget,
-         bool of_host);
+         Side side);
 
   void attach(std::unique_ptr<Pipe> pipe, ByteSpan to_pipe);
   bool attached() const { return pipe_ != nullptr; }
@@ -40,7 +41,7 @@ class Stream final : private StreamSide {
   [[nodiscard]] bool take_credit(std::uint32_t bytes);
   // Hands over what the pipe will take at once, and ends without a word to the far side.
   void take_reset();
-  // The same, but only once it is attached and the pipe has taken all that came, or has stalled.
+  // The same, but only once it is attached and the pipe has taken all that came.
   void reset_after_delivery();
 
   // Writes to the pipe, and gives credit for that.
@@ -55,16 +56,21 @@ class Stream final : private StreamSide {
   }
   // Whether what it holds is still to be written out if the session ends.
   bool outlives_line() const { return is_cut() || complete(); }
+  // The far side has reset it, or is gone.
+  bool is_cut() const { return splice_.is_broken(kFar); }
   // Destroy it. That resets the pipe, unless it ended cleanly.
-  bool over() const { return over_; }
+  bool over() const { return life_ == Life::kOver; }
 
  private:
   using enum Splice::End;
+  // The budget drops an inbox inside any call, so the reset has to wait for the next turn.
+  enum class Life : std::uint8_t { kLive, kEvicted, kOver };
 
   // The far side, as the splice sees it.
   void shut_down_writing() override;
   void finish() override {}
   Delivery delivery() const override;
+  bool is_sending() const override { return false; }
   bool passes_on() const override { return true; }
   void ask(std::uint64_t offset) override;
   Confirmed confirmed() const override { return heard_; }
@@ -72,14 +78,16 @@ class Stream final : private StreamSide {
 
   void want_delivery();
   void want_collection(bool was_quiet = false);
-  bool is_cut() const { return splice_.is_broken(kFar); }
+  bool of_host() const { return side_ == Side::kHost; }
   bool expects_data() const { return splice_.receiving(kFar).is<receiving::Open>(); }
   bool complete() const;
   std::size_t usable_credit() const { return credit_ - std::min(credit_, held_back_); }
   bool pauses_for_receipt(Time now);
   void write_out();
-  void note_reading();
   void read_once(MutableBytes scratch);
+  void take_read_failure(Transfer::Status status);
+  void drop_input();
+  void answer_question();
   void volunteer_receipt();
   void send_receipt(const Confirmed& confirmed, Duration delay = {});
   void settle();
@@ -87,7 +95,7 @@ class Stream final : private StreamSide {
   wire::StreamId id_;
   Owner& owner_;
   Line& line_;
-  const bool of_host_;
+  const Side side_;
   std::unique_ptr<Pipe> pipe_;
   Inbox inbox_;
   Splice splice_;
@@ -96,8 +104,6 @@ class Stream final : private StreamSide {
   std::size_t credit_ = kBaseWindow;
   std::size_t held_back_ = 0;
   std::uint64_t received_ = 0;
-  // Once it is cut: how far the pipe's reader was behind at the last look.
-  std::size_t unread_ = 0;
   // The offset that each side has asked about, and the receipts that it has been sent.
   std::uint64_t our_question_ = 0;
   Confirmed heard_;
@@ -111,8 +117,7 @@ class Stream final : private StreamSide {
     std::size_t unread;
   };
   std::optional<Pause> pause_;
-  bool evicted_ = false;
-  bool over_ = false;
+  Life life_ = Life::kLive;
   bool pipe_full_ = false;
   bool delivery_wanted_ = false;
   bool collection_wanted_ = false;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <variant>
 
 #include "base/time.h"
@@ -58,14 +59,15 @@ namespace sending {
 struct Open {};
 // The end waits until the bytes before it have been read.
 struct Holding {
-  Time until;
+  Time since;
 };
 struct Ended {};
 // Both directions have ended, so closing the side no longer resets it.
 struct Finished {};
-// The side has been reset. At the deadline so is the other, whatever it has yet to be given.
+// The side has been reset, and the other will be.
 struct Broken {
-  Time deadline = Time::max();
+  // Only while that reset waits for something that has a time limit.
+  std::optional<Time> waiting_since;
 };
 }  // namespace sending
 
@@ -73,8 +75,8 @@ struct Broken {
 class Sending : public StateMachine<sending::Open, sending::Holding, sending::Ended,
                                     sending::Finished, sending::Broken> {
  public:
-  void hold_end(Time until) {
-    if (is<sending::Open>()) state_ = sending::Holding{until};
+  void hold_end(Time now) {
+    if (is<sending::Open>()) state_ = sending::Holding{now};
   }
   void end() {
     if (is<sending::Open, sending::Holding>()) state_ = sending::Ended{};
@@ -85,17 +87,20 @@ class Sending : public StateMachine<sending::Open, sending::Holding, sending::En
   void take_reset() {
     if (!is<sending::Broken>()) state_ = sending::Broken{};
   }
-  void give_up_at(Time deadline) {
-    if (is<sending::Broken>()) state_ = sending::Broken{deadline};
+  void stop_waiting() {
+    if (is<sending::Broken>()) state_ = sending::Broken{};
+  }
+  // How long the end or the reset has waited. For a reset, the first call starts the clock.
+  Duration waited(Time now) {
+    if (const auto* holding = std::get_if<sending::Holding>(&state_)) return now - holding->since;
+    auto* broken = std::get_if<sending::Broken>(&state_);
+    if (broken == nullptr) return {};
+    const Time since = broken->waiting_since.value_or(now);
+    broken->waiting_since = since;
+    return now - since;
   }
 
   bool has_ended() const { return is<sending::Ended, sending::Finished>(); }
-  // When this state has lasted too long.
-  Time deadline() const {
-    if (const auto* holding = std::get_if<sending::Holding>(&state_)) return holding->until;
-    if (const auto* broken = std::get_if<sending::Broken>(&state_)) return broken->deadline;
-    return Time::max();
-  }
 };
 
 }  // namespace lh

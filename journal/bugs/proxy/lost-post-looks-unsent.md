@@ -9,3 +9,13 @@ it might have arrived. But the header was that of a visit which never met its se
 The status stays 502, since HTTP has none that means this.
 
 **Test.** `HttpEnding.ALostRequestThatItsProgramWouldRepeatIsInDoubt`, and `test_proxy.py::test_a_post_that_is_lost_on_a_kept_connection_is_not_sent_again`.
+
+## An upload that had not all left
+
+A model tester lost the path with a sixth of an upload sent, and was told that it may have arrived and to check on the site, which had deleted it.
+
+**Fix.** If the stream never took the last byte of the body, the error is `incomplete`. The service then has a message that is short of its stated length or last chunk, and a reset.
+No share such as a half is used, since a message that lacks one byte is no more whole. Bytes count as sent once the stream has taken them, so a mistake can only give `in_doubt`.
+A site that acts on a request before it has the whole body has still acted, so the page says only that it got at most a part.
+
+**Test.** `HttpEnding.ALostUploadDidNotArriveUnlessItsLastByteHadLeft` cuts two requests at every byte. `test_endings.py::test_every_interface_tells_what_became_of_a_message` has it on real processes.

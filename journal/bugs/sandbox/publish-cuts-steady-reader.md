@@ -11,7 +11,11 @@ grows the visitor's socket, the session's window and the host's socket to megaby
 to the client (`AnswerFinisher`), and exits 121. The client is in another unit, holds up no restart, and has no timer for them.
 
 **Cost.** Up to 256 MiB and 256 answers in the client, which drops the oldest to make room. So a crowd of stalled visitors can push out a slow one.
-The visitor is still cut off if the client stops, is absent or is of 0.4.0, or if a process that the server left behind keeps the connection open.
+The visitor is still cut off if the client stops, is absent or is of 0.4.0.
+
+**A connection with no end.** If a process that the server left behind kept the connection open, or the server had reset it, `run` found no end to hand over, and cut the visitor off.
+It now hands over what has been sent, marked as cut, and the client resets the connection behind that. A client of 0.4.1 refuses the mark, and `run` exits 1 as before.
+With no client there is no process left to hold the bytes, and the table below has the other places that were considered.
 
 **Why `run` cannot just wait for progress.** A slow reader and one who has stopped look alike to the host until the client gives credit, and to the client until
 the visitor's kernel reopens its window. So no count that `run` could read tells them apart, and a longer limit only moves the rate at which it fails.
@@ -32,6 +36,6 @@ and with `TCP_NOTSENT_LOWAT` 4,096 as well, after 196 to 462 kB.
 | Wait without limit | `Restart=` waits for `run` to exit, so any visitor could keep a server down |
 
 **Test.** `test_published_ports.py::test_an_ended_published_servers_slow_reader_gets_all`.
-Expected to fail: `test_a_slow_reader_gets_all_from_a_child_of_an_ended_published_server`.
+And `test_a_slow_reader_gets_all_from_a_child_of_an_ended_published_server`.
 
 **Open,** with no test. A client with `--until-unused` takes the answer and then stops, so a model tester's visitor was reset, and `run` exited 121 where it should exit 1. Untried: such a client refuses the answer.

@@ -17,8 +17,6 @@ progress, which the kernel shows only in steps of 128 KiB or more.
 **Slower readers.** One under about 32 kB/s still lost the tail, and saw the reset. The client now counts each read of a program that uses its proxies from the same machine.
 That cures an answer which fits the stream's window, of 1 MiB or more.
 
-**Open.** For a longer answer the host sees only credit, and finer credit would show a service how its visitor reads. Behind `connect`, `run` or a forward, the client sees only our own
-process read, in blocks. A trial with no limit never reset a reader who had stopped, so it would not hear in time of a backend that has died or vanished.
+**Since 0.5.0** a reader has no time limit: see [resets behind bytes](../../resets-behind-bytes.md).
 
-**Test.** `Streams.AnAnswerThatOutrunsItsCreditReachesASlowReaderAheadOfItsReset`, and `test_endings.py::test_an_answer_that_a_reset_follows_reaches_a_slow_reader`.
-Expected to fail: `SlowReader.CanLoseTheTailOfALongAnswerThatAResetFollows`.
+**Test.** `SlowReader.*`, and `test_endings.py::test_what_a_reset_follows_outlasts_its_readers_pause_on_every_way`.

@@ -17,4 +17,4 @@ An end of file would tell one that has finished sending that its upload arrived.
 **Cost.** A stalled reader is reset up to 2 s later.
 
 **Test.** `test_local_ports.py::test_an_answer_that_a_reset_follows_is_delivered` and
-`Streams.AnAnswerIsDeliveredAheadOfItsResetUnlessTheReaderStalls`.
+`SlowReader.*`.

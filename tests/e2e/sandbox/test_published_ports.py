@@ -96,7 +96,6 @@ def test_a_published_server_may_answer_and_end(lab, network, tmp_path, reads, fl
         read_all(stream)
 
 
-@known_issue
 def test_a_slow_reader_gets_all_from_a_child_of_an_ended_published_server(lab, client, tmp_path):
     server = """
 import os, socket, time
@@ -116,12 +115,11 @@ input()
     eventually(lambda: stream.connect_ex(("127.0.0.1", port)) == 0, "the published port")
     got = len(stream.recv(1))
     os.write(process.stdin.fileno(), b"\n")
-    status_as_minutes_pass(process, clock)
-    with suppress(ConnectionResetError):
+    assert status_as_minutes_pass(process, clock) == 121
+    with pytest.raises(ConnectionResetError):
         while block := stream.recv(1 << 16):
             got += len(block)
-    with promised():
-        assert got == 1_000_000
+    assert got == 1_000_000
 
 
 RECEIVE_ONLY = """

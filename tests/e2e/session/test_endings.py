@@ -14,7 +14,7 @@ from contextlib import suppress
 import pytest
 from harness import BINARY, PATIENCE, SocksError, eventually, read_all, read_exactly
 from harness.apps import python_check
-from harness.delivery import forward
+from harness.delivery import command, forward, narrow_listener
 from harness.drops import start
 from harness.machines import Internet
 
@@ -196,25 +196,85 @@ def test_a_service_does_not_see_when_its_visitor_reads(lab, network, client, way
         assert read_all(stream).endswith(b"short")
 
 
-def test_an_answer_that_a_reset_follows_reaches_a_slow_reader(lab, network, client):
-    size = 600_000
+def send_and_reset(stream, data):
+    stream.sendall(data)
+    eventually(lambda: fcntl.ioctl(stream, termios.TIOCOUTQ, bytes(4)) == bytes(4))
+    stream.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    stream.close()
 
-    def answer_and_reset(stream):
-        stream.recv(4096)
-        stream.sendall(b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n" % size + bytes(size))
-        eventually(lambda: fcntl.ioctl(stream, termios.TIOCOUTQ, bytes(4)) == bytes(4))
-        stream.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
 
-    address = lab.host(network, {80: lab.backend(answer_and_reset)}).address
-    socks = lab.enter_context(client.connect(address))
-    http = lab.enter_context(socket.create_connection(("127.0.0.1", client.http_port), PATIENCE))
-    for stream in http, socks:
+# Prints what it reads once its input has a line, and how that ended.
+PAUSED_READER = """
+import socket, sys
+stream, size = socket.create_connection((sys.argv[1], 80)), 0
+stream.sendall(b"?")
+input()
+try:
+    while more := stream.recv(1 << 16):
+        size += more.count(0)
+except ConnectionResetError:
+    print(size)
+"""
+
+
+def test_what_a_reset_follows_outlasts_its_readers_pause_on_every_way(lab, network, client):
+    """All at once, since the pause goes by the real clock."""
+    size, done = 900_000, threading.Semaphore(0)
+
+    def answer(stream):
+        if stream.recv(4096):
+            head = b"HTTP/1.1 200 OK\r\n\r\n"
+            send_and_reset(stream, head + bytes(size))
+            done.release()
+
+    listener, target = narrow_listener(lab)
+    address = lab.host(network, {80: lab.backend(answer), 7: target}).address
+
+    def to_port(port):
+        return lab.enter_context(socket.create_connection(("127.0.0.1", port), PATIENCE))
+
+    readers = {
+        "socks": lab.enter_context(client.connect(address)),
+        "http": to_port(client.http_port),
+        "forward": to_port(forward(lab, client, f"{address}:80")),
+    }
+    for stream in readers.values():
         stream.sendall(f"GET http://{address}/ HTTP/1.1\r\n\r\n".encode())
-        take(stream, 1000)
-    # For longer than a reader may stand still, and too little to reopen a window.
-    for _ in range(59):
-        time.sleep(0.25)
-        for stream in http, socks:
-            read_exactly(stream, 100)
-    for stream in http, socks:
-        read_exactly(stream, size - 6900)
+    connect = command(lab, client, "connect", f"{address}:80", bufsize=0)
+    connect.stdin.write(b"?")
+    run = command(lab, client, "run", "--", sys.executable, "-c", PAUSED_READER, address)
+    assert all(done.acquire(timeout=PATIENCE) for _ in range(5))
+
+    for way, visit in {
+        "socks": lambda: client.connect(address, 7),
+        "forward": lambda: to_port(forward(lab, client, f"{address}:7")),
+    }.items():
+        stream = visit()
+        readers[f"backend by {way}"] = lab.enter_context(listener.accept()[0])
+        send_and_reset(stream, bytes(size))
+
+    time.sleep(12)
+    got = {"connect": connect.stdout.read().count(0)}
+    got["run"] = int(run.communicate(b"\n", PATIENCE)[0])
+    for way, stream in readers.items():
+        got[way] = 0
+        stream.settimeout(PATIENCE)
+        with pytest.raises(ConnectionResetError):
+            while more := stream.recv(1 << 16):
+                got[way] += more.count(0)
+    assert got == dict.fromkeys(got, size)
+    assert connect.wait(PATIENCE) == 1
+
+
+def test_connect_ends_when_its_output_is_closed_though_its_input_is_open(lab, network, client):
+    def talk(stream):
+        with suppress(OSError):
+            while True:
+                stream.sendall(b"!")
+                time.sleep(0.1)
+
+    address = lab.host(network, {7: lab.backend(talk)}).address
+    process = command(lab, client, "connect", f"{address}:7")
+    assert process.stdout.read(1) == b"!"
+    process.stdout.close()
+    assert process.wait(PATIENCE) != 0

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "../session/world.h"
 #include "support/manual_scheduler.h"
 
 namespace lh {
@@ -68,6 +69,67 @@ TEST_F(StreamGateTest, ItSaysWhenAStreamHasWaitedTooLong) {
   block();
   scheduler.advance(StreamGate::kLongestWait);
   EXPECT_EQ(stuck, 1);
+}
+
+struct HeldStream : testing::Test {
+  void SetUp() override {
+    world.wrap_backend = [this](auto pipe) { return gate.guard(std::move(pipe)); };
+    world.clock.advance(1s);
+    open = false;
+  }
+  // The sessions hold the gate's pipes.
+  void TearDown() override { world.host.reset(); }
+  void reopen() {
+    world.clock.advance(30s);
+    EXPECT_EQ(talk.backend.received + talk.visitor.received, 0U);
+    open = true;
+    gate.review();
+    world.clock.advance(1s);
+    EXPECT_TRUE(world.faults.empty());
+  }
+
+  sim::World world;
+  bool open = true;
+  StreamGate gate{world.clock, [this] { return open; }};
+  sim::Talk& talk = world.open(true);
+};
+
+TEST_F(HeldStream, KeepsAVisitorsLastBytesAndItsEndAheadOfItsReset) {
+  talk.visitor.write(17);
+  talk.visitor.close_writing();
+  world.clock.advance(20ms);
+  talk.visitor.crash();
+  reopen();
+  EXPECT_EQ(talk.backend.received, 17U);
+  EXPECT_TRUE(talk.backend.saw_end && talk.backend.saw_reset);
+}
+
+TEST_F(HeldStream, KeepsAVisitorsLastBytesThoughItsClientLeaves) {
+  talk.visitor.write(17);
+  world.clock.advance(20ms);
+  world.client.reset();
+  reopen();
+  EXPECT_EQ(talk.backend.received, 17U);
+  EXPECT_TRUE(talk.backend.saw_reset && !talk.backend.saw_end);
+}
+
+TEST_F(HeldStream, KeepsABackendsLastBytesAheadOfItsReset) {
+  talk.visitor.write(100'000);
+  talk.backend.write(17);
+  talk.backend.crash();
+  reopen();
+  EXPECT_EQ(talk.visitor.received, 17U);
+  EXPECT_TRUE(talk.visitor.saw_reset);
+}
+
+TEST_F(HeldStream, PassesNothingOnceItsSessionIsRemoved) {
+  talk.visitor.write(17);
+  talk.visitor.crash();
+  world.clock.advance(1s);
+  world.host.reset();
+  reopen();
+  EXPECT_EQ(talk.backend.received, 0U);
+  EXPECT_TRUE(talk.backend.saw_reset);
 }
 
 }  // namespace

@@ -167,11 +167,12 @@ struct HttpEnding : testing::Test {
 };
 
 TEST_F(HttpEnding, ALostRequestThatItsProgramWouldRepeatIsInDoubt) {
-  for (const auto& [request, is_kept] : {std::pair{head("POST", "Content-Length: 4\r\n") + "body", false},
-                                         {head("POST", kKeepAlive), true},
-                                         {head("GET", kKeepAlive), false},
-                                         {head("GET"), true},
-                                         {head("HEAD", kKeepAlive), true}}) {
+  for (const auto& [request, is_kept] :
+       {std::pair{head("POST", "Content-Length: 4\r\n") + "body", false},
+        {head("POST", kKeepAlive), true},
+        {head("GET", kKeepAlive), false},
+        {head("GET"), true},
+        {head("HEAD", kKeepAlive), true}}) {
     send(request, is_kept);
     for (ByteArray<100> block{}; pipe->read(block).status == Transfer::kDone;) continue;
     pipe.reset();
@@ -225,7 +226,8 @@ TEST_F(HttpEnding, ALostUploadDidNotArriveUnlessItsLastByteHadLeft) {
     }
   }
   send(head("PUT", "Content-Length: 9\r\n") + "half");
-  for (ByteArray<100> block{}; pipe->read(block).status == Transfer::kDone;) continue;
+  ByteArray<1000> block{};
+  EXPECT_THAT(text_of(block).substr(0, pipe->read(block).size), EndsWith("half"));
   pipe.reset();
   EXPECT_THAT(told, HasSubstr("Error: incomplete\r\n"));
 }

@@ -31,6 +31,8 @@ class App {
   Confirmed confirmed;
   // It is on another machine than its session.
   bool remote = false;
+  // Its crash drops what the session has not read, as the library's reset does.
+  bool is_spent = false;
   // It has been given more than it has read.
   std::function<bool()> lags = [] { return false; };
   std::function<Unread()> unread = [] { return Unread(); };
@@ -91,6 +93,7 @@ class App {
       if (app.lags()) return ReadState::kPending;
       return app.remote ? ReadState::kUnseen : ReadState::kRead;
     }
+    bool is_spent() const override { return app.is_spent; }
     Unread left_unread() override { return app.unread(); }
     void finish() override {
       app.take_end();

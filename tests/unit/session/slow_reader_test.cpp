@@ -1,3 +1,4 @@
+#include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
 #include "world.h"
@@ -54,21 +55,136 @@ TEST_F(OpenQuestion, CanStayOpenBehindAWriterIfTheBackendReadsSeldom) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(confirmed, 100'000U), "confirmed");
 }
 
-// A known issue: the promise is expected to fail.
-TEST(SlowReader, CanLoseTheTailOfALongAnswerThatAResetFollows) {
-  World world;
-  Talk& talk = world.open(true);
-  talk.visitor.read_only(0);
-  talk.backend.write(2'000'000);
-  world.clock.advance(1s);
-  talk.backend.crash();
-  for (int second = 0; second < 500; ++second) {
-    talk.visitor.read_only(5000);
+// One side writes, and is reset with that unread: within the reader's window, or far past it.
+struct SlowReader : testing::TestWithParam<std::tuple<bool, std::size_t>> {
+  void SetUp() override {
+    reader.read_only(0);
+    writer.write(size);
+    world.clock.advance(2s);
+  }
+  void crash() {
+    writer.crash();
     world.clock.advance(1s);
   }
-  EXPECT_TRUE(talk.visitor.saw_reset);
-  const std::size_t received = talk.visitor.received;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(received, 2'000'000U), "received");
+  void TearDown() override {
+    world.clock.advance(1s);
+    EXPECT_TRUE(reader.saw_reset);
+    EXPECT_EQ(world.client_budget.held() + world.host_budget.held(), 0U);
+    EXPECT_THAT(world.faults, testing::IsEmpty());
+  }
+
+  World world;
+  Talk& talk = world.open(true);
+  App& writer = std::get<bool>(GetParam()) ? talk.visitor : talk.backend;
+  App& reader = *writer.peer;
+  const std::size_t size = std::get<std::size_t>(GetParam());
+};
+
+INSTANTIATE_TEST_SUITE_P(EitherWay, SlowReader,
+                         testing::Combine(testing::Bool(), testing::Values(300'000, 2'000'000)));
+
+TEST_P(SlowReader, GetsAllThatCameBeforeAReset) {
+  crash();
+  for (int second = 0; second < 500; ++second) {
+    reader.read_only(5000);
+    world.clock.advance(1s);
+  }
+  EXPECT_EQ(reader.received, size);
+}
+
+TEST_P(SlowReader, MayPauseForAnHourAndSendKeepAlives) {
+  crash();
+  for (int i = 0; i < 240; ++i) {
+    reader.write(50);
+    world.clock.advance(15s);
+  }
+  reader.read_only(kEndless);
+  world.clock.advance(2s);
+  EXPECT_EQ(reader.received, size);
+}
+
+TEST_P(SlowReader, MayWriteWithoutEndWhileItGoesOnReading) {
+  reader.write(kEndless);
+  writer.read_only(0);
+  crash();
+  for (int i = 0; i < 10; ++i) {
+    world.clock.advance(5s);
+    reader.read_only(250'000);
+  }
+  EXPECT_EQ(reader.received, size);
+}
+
+TEST_P(SlowReader, ThatIsBlockedInAWriteIsReset) {
+  writer.read_only(0);
+  reader.write(kEndless);
+  world.clock.advance(5s);
+  crash();
+  world.clock.advance(21s);
+}
+
+TEST_P(SlowReader, ThatBeginsToWriteAndNeverReadsIsReset) {
+  crash();
+  world.clock.advance(1h);
+  for (int second = 0; second < 35; ++second) {
+    reader.write(10'000);
+    world.clock.advance(1s);
+  }
+}
+
+TEST_P(SlowReader, GetsWhatHadComeWhenThePathIsLost) {
+  world.reachable = false;
+  world.circuit->cut();
+  world.clock.advance(10min);
+  EXPECT_TRUE(writer.saw_reset);
+  reader.read_only(kEndless);
+  world.clock.advance(1s);
+  EXPECT_EQ(reader.received, std::min(size, kBaseWindow));
+}
+
+TEST(HeldReset, DoesNotKeepAFlushWaiting) {
+  for (const std::size_t size : {300'000, 2'000'000}) {
+    World world;
+    Talk& talk = world.open(true);
+    talk.visitor.read_only(0);
+    talk.backend.write(size);
+    world.clock.advance(2s);
+    talk.backend.crash();
+    world.clock.advance(1s);
+    talk.visitor.write(10);
+    talk.visitor.ask();
+    world.clock.advance(1s);
+    EXPECT_EQ(talk.visitor.confirmed.up_to(10), ReadState::kLost) << size;
+    talk.visitor.read_only(kEndless);
+    world.clock.advance(2s);
+    EXPECT_EQ(talk.visitor.received, size);
+  }
+}
+
+TEST(HeldReset, NeedsNoCreditIfNothingIsLeftToSend) {
+  World world;
+  Talk& talk = world.open(true);
+  talk.backend.read_only(0);
+  talk.visitor.write(kEndless);
+  world.clock.advance(2s);
+  talk.visitor.is_spent = true;
+  talk.visitor.crash();
+  world.clock.advance(1s);
+  EXPECT_EQ(world.client->streams(), 0U);
+}
+
+TEST(HeldReset, GivesWayToTheBudget) {
+  World world({}, 1, 4 * kMiB);
+  for (int i = 0; i < 60; ++i) {
+    Talk& talk = world.open(true);
+    talk.backend.read_only(0);
+    talk.visitor.write(100'000);
+    world.clock.advance(1s);
+    talk.visitor.crash();
+  }
+  world.clock.advance(1s);
+  EXPECT_LE(world.host_budget.held(), 4 * kMiB);
+  EXPECT_TRUE(world.talks.front().backend.saw_reset);
+  EXPECT_FALSE(world.talks.back().backend.saw_reset);
 }
 
 }  // namespace

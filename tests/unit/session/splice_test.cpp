@@ -57,8 +57,7 @@ TEST(StreamStates, Receiving) {
 TEST(StreamStates, Sending) {
   EXPECT_EQ(
       table_of<Sending>({[](Sending& state) { state.hold_end({}); }, &Sending::end,
-                         &Sending::finish, &Sending::take_reset,
-                         [](Sending& state) { state.give_up_at({}); }}),
+                         &Sending::finish, &Sending::take_reset, &Sending::stop_waiting}),
       (Table{{'O', "HEOBO"}, {'H', "HEHBH"}, {'E', "EEFBE"}, {'F', "FFFBF"}, {'B', "BBBBB"}}));
 }
 

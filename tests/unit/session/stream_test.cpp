@@ -203,42 +203,6 @@ TEST(Streams, AClientTellsAServiceNothingOfItsReader) {
   }
 }
 
-TEST(Streams, AnAnswerIsDeliveredAheadOfItsResetUnlessTheReaderStalls) {
-  for (const bool stalls : {false, true}) {
-    World world;
-    Talk& talk = world.open(true);
-    talk.visitor.read_only(0);
-    talk.backend.write(100'000);
-    talk.backend.crash();
-    for (int i = 0; i < 10; ++i) {
-      world.clock.advance(1s);
-      if (!stalls) talk.visitor.read_only(10'000);
-    }
-    world.clock.advance(1s);
-    EXPECT_EQ(talk.visitor.received, stalls ? 0U : 100'000U);
-    EXPECT_TRUE(talk.visitor.saw_reset);
-    EXPECT_THAT(world.faults, IsEmpty());
-  }
-}
-
-TEST(Streams, AnAnswerThatOutrunsItsCreditReachesASlowReaderAheadOfItsReset) {
-  for (const bool stalls : {false, true}) {
-    World world;
-    Talk& talk = world.open(true);
-    talk.visitor.read_only(0);
-    talk.backend.write(2'000'000);
-    world.clock.advance(1s);
-    talk.backend.crash();
-    for (int i = 0; i < 10; ++i) {
-      world.clock.advance(5s);
-      if (!stalls) talk.visitor.read_only(250'000);
-    }
-    EXPECT_EQ(talk.visitor.received, stalls ? 0U : 2'000'000U);
-    EXPECT_TRUE(talk.visitor.saw_reset) << stalls;
-    EXPECT_THAT(world.faults, IsEmpty());
-  }
-}
-
 TEST(Streams, EarlyBytesOfEveryStreamWaitForRoom) {
   World world;
   for (std::size_t i = 0; i < kMostClientStreams; ++i) world.open(true, 32 << 10).visitor.write(10);

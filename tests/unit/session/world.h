@@ -118,6 +118,7 @@ class World {
   bool reachable = true;
   int hedges = 1;
   std::function<std::unique_ptr<Pipe>(std::unique_ptr<Pipe>)> wrap = [](auto pipe) { return pipe; };
+  decltype(wrap) wrap_backend = wrap;
 
   std::vector<Time> asks;
   int recoveries = 0;
@@ -133,7 +134,7 @@ class World {
   void answer(wire::StreamId id, Talk& talk) {
     if (!host) return;
     if (!backend_up) return host->refuse(id);
-    host->attach(id, talk.backend.connect());
+    host->attach(id, wrap_backend(talk.backend.connect()));
   }
 
   Duration a_while() { return random.between(shape.one_way, 3 * shape.one_way); }
