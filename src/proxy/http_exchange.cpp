@@ -60,7 +60,7 @@ void HttpExchange::leave_application() {
   const bool is_refused =
       shut_ && response_.stage() == Stage::kComplete && response_.status() >= kFirstNonSuccess;
   const bool has_left = request_.stage() == Stage::kComplete && to_service_.empty();
-  if (has_body_ && !has_left && !if_unanswered_.empty())
+  if (has_body_ && !has_left && !if_unanswered_.empty() && response_.stage() != Stage::kMalformed)
     if_unanswered_ = copy_of(bytes_of(incomplete_response(request_.method())));
   const bool is_told =
       !if_unanswered_.empty() && application_->write(if_unanswered_).size == if_unanswered_.size();
