@@ -1,68 +1,56 @@
 #include "acl/client_record.h"
 
-#include <fmt/core.h>
-
-#include "base/error.h"
+#include "crypto/client_key_text.h"
 #include "directory/any_key.h"
-#include "wire/stored.h"
 
 namespace lh {
 namespace {
 
-using Grant = ClientDecisions::Grant;
-using Unfinished = ClientDecisions::Unfinished;
-
-// The age of a roster's entry that can confirm the time of a process that has just started.
-constexpr auto kLongestLag = 10s;
-// In seconds. Two hosts' clocks may differ by this much, and within it a revocation wins.
-constexpr std::uint32_t kClockDoubt = (kLongestLag + 2s) / 1s;
 // Whoever holds a host's keys can make up any number.
 constexpr std::size_t kMostHosts = 256;
-
-// Format 1 was a bare list, and no list's length begins like this.
-constexpr ByteArray<4> kFormat{0xff, 0xff, 0xff, 2};
-
-struct Stored {
-  ByteArray<4> format{};
-  ClientDecisions decisions;
-  Digest checksum;
-  LH_FIELDS(format, decisions, checksum)
-};
-
-Digest checksum_of(const ClientDecisions& decisions) {
-  return hash("client decisions 2", {wire::encode(decisions)});
-}
-
-std::uint32_t seconds_of(WallTime time) {
-  return static_cast<std::uint32_t>(time.time_since_epoch() / 1s);
-}
 
 template <class T>
 bool is_in(const std::vector<T>& all, const T& one) {
   return std::ranges::find(all, one) != all.end();
 }
 
+// A stamp from the far future would crowd out every real one, and an even one hides a revocation.
+Revocations without_forgeries(Revocations::List list, WallTime now) {
+  const auto latest = (now + 24h).time_since_epoch() / 1s;
+  for (auto& one : list) one.stamp = one.stamp - 1 < latest ? (one.stamp - 1) | 1U : 1;
+  return Revocations(list);
+}
+
 }  // namespace
 
-WallTime time_of_word(WallTime network, WallTime wall) {
-  return std::clamp<WallTime>(wall, network, network + kLongestLag);
+NamedClients named_by_key(const ClientKeys& keys) {
+  NamedClients clients;
+  for (const DhPublic& key : keys) clients.push_back({format_client_key(key), key});
+  return clients;
 }
 
 Readers ClientRecord::admitted() const {
   if (mode_ == Mode::kOpen) return std::nullopt;
   if (mode_ == Mode::kAnyKey) return any_key();
   ClientKeys keys = listed();
-  std::erase_if(keys, [this](const DhPublic& key) { return is_in(kept_.struck, key); });
+  std::erase_if(keys, [this](const DhPublic& key) {
+    return is_in(kept_.struck, key) || (successors_keys_ && !is_in(*successors_keys_, key));
+  });
   return keys;
 }
 
 // Sorted, so that hosts with the same clients have the same list.
 ClientKeys ClientRecord::listed() const {
   ClientKeys keys = kept_.setting.value_or(ClientKeys());
-  if (kept_.named) keys.insert(keys.end(), kept_.named->begin(), kept_.named->end());
+  for (const NamedClient& one : kept_.named.value_or(NamedClients())) keys.push_back(one.key);
   std::sort(keys.begin(), keys.end());
   keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
   return keys;
+}
+
+bool ClientRecord::is_revoked(const DhPublic& key) const {
+  return !std::ranges::all_of(revocations_.against(key),
+                              std::bind_front(&Revocations::covers, &lifted_));
 }
 
 void ClientRecord::set_mode(const Readers& clients) {
@@ -75,9 +63,11 @@ void ClientRecord::set_mode(const Readers& clients) {
 void ClientRecord::restore(ClientDecisions stored, const Revocations::List& copied) {
   kept_ = std::move(stored);
   own_.merge(std::exchange(kept_.own, {}));
+  lifted_.merge(std::exchange(kept_.lifted, {}));
   revocations_.merge(std::exchange(kept_.revocations, {}));
-  merge(copied);
-  strike();
+  revocations_.merge(copied);
+  // It has no record, and release 0.4.0 kept its lifts only as even stamps in that file.
+  if (!kept_.generation) lifted_.merge(lifts_in(copied));
   ++version_;
 }
 
@@ -91,10 +81,8 @@ void ClientRecord::set_service(const ServiceKey& service) {
 void ClientRecord::restore(const StoredHosts& copied) {
   if (copied.service != kept_.service) return;
   for (const std::uint32_t host : copied.hosts) note_host(host);
-  version_ += own_.merge(copied.own) ? 1 : 0;
-  if (kept_.named || !copied.named) return;
-  kept_.named = copied.named;
-  strike();
+  lifted_.merge(copied.lifted);
+  if (!kept_.named && copied.named) kept_.named = named_by_key(*copied.named);
   ++version_;
 }
 
@@ -103,145 +91,111 @@ void ClientRecord::set_generation(const KeyGeneration& generation, WallTime now)
   if (before == generation) return;
   ++version_;
   if (!before) return;
-  kept_.doubted_until = seconds_of(now) | 1U;
-  Revocations::List heard = std::exchange(revocations_, own_).all();
-  std::erase_if(heard, [](const auto& word) { return word.stamp % 2 == 0; });
-  for (auto& word : heard) word.stamp = std::min(word.stamp, kept_.doubted_until);
-  revocations_.merge(heard);
-}
-
-Revocations::List ClientRecord::less_doubted(Revocations::List words,
-                                             const Revocations::List& vouched) const {
-  std::erase_if(words, [&](const wire::Revocation& word) {
-    const auto agrees = [&](const wire::Revocation& other) {
-      return other.client == word.client && other.stamp % 2 == 1;
-    };
-    return word.stamp % 2 == 1 && word.stamp <= kept_.doubted_until &&
-           std::ranges::none_of(own_.all(), agrees) && std::ranges::none_of(vouched, agrees);
-  });
-  return words;
+  for (Revocations* set : {&revocations_, &own_, &lifted_})
+    *set = without_forgeries(set->all(), now);
+  revocations_.merge(own_.all());
+  kept_.doubted = revocations_.all();
+  std::erase_if(kept_.doubted, std::bind_front(&Revocations::covers, &own_));
 }
 
 void ClientRecord::drop_doubted_except(const Revocations::List& copied) {
-  const Revocations::List kept = less_doubted(std::exchange(revocations_, {}).all(), copied);
-  revocations_.merge(kept);
+  if (kept_.doubted.empty()) return;
+  const Revocations vouched(copied);
+  Revocations::List kept = revocations_.all();
+  std::erase_if(kept, [&](const wire::Revocation& one) {
+    return is_in(kept_.doubted, one) && !vouched.covers(one);
+  });
+  // Earlier ones of the same names.
+  for (const wire::Revocation& one : copied) {
+    if (std::ranges::count(kept, one.client, &wire::Revocation::client) == 0) kept.push_back(one);
+  }
+  revocations_ = Revocations(kept);
+  revocations_.merge(own_.all());
   ++version_;
 }
 
-void ClientRecord::follow(const ClientKeys& setting, const ClientKeys& named, WallTime now) {
-  if (kept_.setting == setting && kept_.named == named) return;
-  const ClientKeys before = listed();
-  const auto setting_before = std::exchange(kept_.setting, setting);
-  kept_.named = named;
+void ClientRecord::follow(const ClientKeys& setting, const NamedClients& named) {
+  if (kept_.setting == setting && kept_.named == named) return strike();
+  NamedClients before = std::exchange(kept_.named, named).value_or(NamedClients());
+  const ClientKeys setting_before = std::exchange(kept_.setting, setting).value_or(ClientKeys());
+  std::ranges::copy(named_by_key(setting_before), std::back_inserter(before));
+  std::ranges::copy(std::exchange(kept_.missing, {}), std::back_inserter(before));
   const ClientKeys after = listed();
-  for (const DhPublic& key : before) {
-    // A name that was struck leaves its list because of a revocation, and makes no further one.
-    const bool is_word =
-        !is_in(kept_.struck, key) || (setting_before && is_in(*setting_before, key));
-    if (!is_in(after, key) && is_word) say(key, true, seconds_of(now));
-  }
-  for (const DhPublic& key : setting) {
-    if (setting_before && !is_in(*setting_before, key)) grant(key, now);
+  for (const auto& [name, key] : before) {
+    if (is_in(after, key) || is_in(kept_.struck, key)) continue;
+    if (std::ranges::count(kept_.missing, key, &NamedClient::key) > 0) continue;
+    const bool is_anothers = std::ranges::count(named, name, &NamedClient::name) > 0;
+    kept_.missing.push_back({is_anothers ? format_client_key(key) : name, key});
   }
   std::erase_if(kept_.struck, [&](const DhPublic& key) { return !is_in(after, key); });
-  std::erase_if(kept_.grants, [&](const Grant& one) { return !is_in(after, one.key); });
   strike();
   ++version_;
 }
 
-void ClientRecord::follow_unknown(const ClientKeys& setting, const ClientKeys& named,
-                                  WallTime now) {
-  follow(kept_.setting.value_or(setting), kept_.named.value_or(named), now);
+void ClientRecord::follow_unknown(const ClientKeys& setting, const NamedClients& named) {
+  follow(kept_.setting.value_or(setting), kept_.named.value_or(named));
 }
 
-void ClientRecord::allow(const std::string& name, const DhPublic& key, WallTime now) {
-  finish(name);
-  grant(key, now);
-  strike();
+void ClientRecord::narrow(const ClientKeys& keys) {
+  ClientKeys kept = successors_keys_.value_or(keys);
+  std::erase_if(kept, [&](const DhPublic& key) { return !is_in(keys, key); });
+  successors_keys_ = kept;
+  ++version_;
 }
 
-void ClientRecord::revoke(const std::string& name, const DhPublic& key, WallTime now) {
-  finish(name);
-  kept_.unfinished.push_back({name, key});
-  say(key, true, seconds_of(now));
-  strike();
+void ClientRecord::allow(const DhPublic& key) {
+  lifted_.merge(revocations_.against(key));
+  std::erase(kept_.struck, key);
+  std::erase_if(kept_.unfinished, [&](const NamedClient& one) { return one.key == key; });
+  if (!is_in(allowed_in_this_run_, key)) allowed_in_this_run_.push_back(key);
+  ++version_;
+}
+
+void ClientRecord::revoke(const NamedClient& client, WallTime now, Random& random) {
+  finish(client.name);
+  kept_.unfinished.push_back(client);
+  std::erase(allowed_in_this_run_, client.key);
+  const Revocations::List issued = revocations_.issue(client.key, now, random);
+  own_.merge(issued);
+  merge(issued);
+  ++version_;
 }
 
 void ClientRecord::finish(const std::string& name) {
   version_ +=
-      std::erase_if(kept_.unfinished, [&](const Unfinished& one) { return one.name == name; });
+      std::erase_if(kept_.unfinished, [&](const NamedClient& one) { return one.name == name; });
 }
 
-std::optional<DhPublic> ClientRecord::unfinished(const std::string& name) const {
-  const auto found = std::ranges::find(kept_.unfinished, name, &Unfinished::name);
-  return found != kept_.unfinished.end() ? std::optional(found->key) : std::nullopt;
-}
-
-void ClientRecord::say(const DhPublic& key, bool revoked, std::uint32_t least) {
-  const Revocations::List word{revocations_.next_word(key, revoked, least)};
-  // Nothing outranks the highest stamp, and a thief's word must not become its own.
-  if (!revocations_.merge(word)) return;
-  own_.merge(word);
-  if (revoked) undated_.insert(key);
-  ++version_;
-}
-
-// It lifts a revocation by the least step, so that any host's next one outranks that.
-void ClientRecord::grant(const DhPublic& key, WallTime now) {
-  if (revocations_.has(key)) say(key, false, 0);
-  // Another host may have lifted it, and later keys drop that one's lifts.
-  if (!revocations_.has(key)) own_.merge(revocations_.about(key));
-  undated_.erase(key);
-  std::erase(kept_.struck, key);
-  std::erase_if(kept_.unfinished, [&](const Unfinished& one) { return one.key == key; });
-  std::erase_if(kept_.grants, [&](const Grant& one) { return one.key == key; });
-  kept_.grants.push_back({key, seconds_of(now), true});
-  ++grants_made_;
-  ++version_;
+std::optional<DhPublic> ClientRecord::former_key(const std::string& name) const {
+  for (const NamedClients* clients : {&kept_.missing, &kept_.unfinished}) {
+    const auto found = std::ranges::find(*clients, name, &NamedClient::name);
+    if (found != clients->end()) return found->key;
+  }
+  return std::nullopt;
 }
 
 void ClientRecord::strike() {
   for (const DhPublic& key : listed()) {
-    if (revocations_.has(key) && !is_in(kept_.struck, key)) kept_.struck.push_back(key);
+    if (is_in(kept_.struck, key) || !is_revoked(key)) continue;
+    kept_.struck.push_back(key);
+    ++version_;
   }
-  std::erase_if(kept_.grants, [this](const Grant& one) { return revocations_.has(one.key); });
+  version_ +=
+      std::erase_if(kept_.missing, [this](const NamedClient& one) { return is_revoked(one.key); });
 }
 
-void ClientRecord::merge(const Revocations::List& words, Source source) {
-  if (!revocations_.merge(source == Source::kEarlierRun ? less_doubted(words, {}) : words)) return;
-  for (const Grant& one : kept_.grants) {
-    const std::uint32_t surely_before = one.at - std::min(one.at, kClockDoubt);
-    std::uint32_t lifts = surely_before;
-    // A revocation's stamp is rounded up to an odd second.
-    if (one.of_this_run && source == Source::kFirstLook) lifts = one.at + 1;
-    if (one.of_this_run && source == Source::kEarlierRun) lifts = UINT32_MAX;
-    if (revocations_.has(one.key) && revocations_.stamp_of(one.key) <= lifts)
-      say(one.key, false, surely_before);
-  }
+void ClientRecord::merge(const Revocations::List& revocations) {
+  if (!revocations_.merge(revocations)) return;
   strike();
   ++version_;
 }
 
-void ClientRecord::settle_grants() { version_ += std::exchange(kept_.grants, {}).size(); }
-
-void ClientRecord::correct_time(WallTime now) {
-  for (Grant& one : kept_.grants) {
-    if (one.at <= seconds_of(now)) continue;
-    one.at = seconds_of(now);
-    ++version_;
-  }
-}
-
-void ClientRecord::correct_start(WallTime began) {
-  for (const DhPublic& key : std::set(undated_)) {
-    if (revocations_.stamp_of(key) < seconds_of(began) - kClockDoubt)
-      say(key, true, seconds_of(began));
-  }
-  undated_.clear();
-}
-
-void ClientRecord::doubt_new_grants() {
-  version_ += std::erase_if(kept_.grants, [](const Grant& one) { return one.of_this_run; });
+void ClientRecord::merge_earlier(Revocations::List revocations) {
+  std::erase_if(revocations, std::bind_front(&Revocations::covers, Revocations(kept_.doubted)));
+  const Revocations earlier(revocations);
+  for (const DhPublic& key : allowed_in_this_run_)
+    version_ += lifted_.merge(earlier.against(key)) ? 1 : 0;
+  merge(revocations);
 }
 
 void ClientRecord::note_host(std::uint32_t host) {
@@ -267,41 +221,8 @@ ClientDecisions ClientRecord::decisions() const {
   ClientDecisions all = kept_;
   all.revocations = revocations_.all();
   all.own = own_.all();
+  all.lifted = lifted_.all();
   return all;
 }
-
-Bytes stored_form(const ClientDecisions& decisions) {
-  return wire::encode(Stored{kFormat, decisions, checksum_of(decisions)});
-}
-
-std::optional<ClientDecisions> parse_decisions(ByteSpan stored) {
-  auto whole = wire::decode<Stored>(stored);
-  if (whole && whole->format == kFormat && whole->checksum == checksum_of(whole->decisions))
-    return std::move(whole->decisions);
-  // Release 0.4.0 stored only the setting, and any-key as if it were a client.
-  auto setting = wire::decode<ClientKeys>(stored);
-  if (!setting) return std::nullopt;
-  std::erase(*setting, universal_reader().public_key());
-  return ClientDecisions{.setting = std::move(setting)};
-}
-
-ClientDecisions load_decisions(const Path& file) {
-  const auto content = read_file(file);
-  if (!content) return {};
-  auto decisions = parse_decisions(*content);
-  if (!decisions) {
-    throw UsageError(fmt::format(
-        "{} is damaged; delete it, check the list of clients, and run any 'revoke' on each host "
-        "until they have all met again",
-        file.string()));
-  }
-  return std::move(*decisions);
-}
-
-StoredHosts load_hosts(const Path& file) {
-  return wire::restore<StoredHosts>(file).value_or(StoredHosts());
-}
-
-Bytes stored_form(const StoredHosts& hosts) { return wire::stored_form(hosts); }
 
 }  // namespace lh

@@ -11,7 +11,7 @@ using GuestList = std::map<std::string, DhPublic>;
 
 struct GuestFile {
   GuestList guests;
-  // It has no checksum. Any other is as a host wrote it, and may be an old copy.
+  // It has no checksum, so a write must not replace it unread.
   bool is_edited = false;
 };
 

@@ -11,6 +11,9 @@ namespace {
 // Every host has long since taken older ones off its own list of clients.
 constexpr std::size_t kMostKept = 4096;
 
+// Of a name. The rest tells the revocations of one client apart.
+constexpr std::size_t kClientBytes = 6;
+
 using Name = decltype(wire::Revocation::client);
 
 Name name_of(const DhPublic& client) {
@@ -50,30 +53,44 @@ bool Revocations::merge(const List& others) {
   return true;
 }
 
-wire::Revocation Revocations::next_word(const DhPublic& client, bool revoked,
-                                        std::uint32_t least) const {
-  std::uint64_t stamp = std::max<std::uint64_t>(least, stamp_of(client) + std::uint64_t{1});
-  if ((stamp % 2 == 1) != revoked) ++stamp;
-  return {name_of(client), static_cast<std::uint32_t>(std::min<std::uint64_t>(stamp, UINT32_MAX))};
+Revocations::List Revocations::issue(const DhPublic& client, WallTime now, Random& random) const {
+  const Name common = name_of(client);
+  Name own = common;
+  while (own == common || stamp_of(own) != 0) random.fill(std::span(own).subspan(kClientBytes));
+  const auto stamp = static_cast<std::uint32_t>(now.time_since_epoch() / 1s) | 1U;
+  const std::uint32_t raised = (std::min(stamp_of(common), UINT32_MAX - 1) + 1) | 1U;
+  return {{own, stamp}, {common, std::max(stamp, raised)}};
 }
 
-Revocations::List Revocations::about(const DhPublic& client) const {
+Revocations::List Revocations::against(const DhPublic& client) const {
   if (list_.empty()) return {};
-  const auto held = std::ranges::find(list_, name_of(client), &wire::Revocation::client);
-  return held != list_.end() ? List{*held} : List();
+  const Name common = name_of(client);
+  List found;
+  std::ranges::copy_if(list_, std::back_inserter(found), [&](const wire::Revocation& one) {
+    return std::equal(common.begin(), common.begin() + kClientBytes, one.client.begin()) &&
+           (one.client != common || one.stamp % 2 == 1);
+  });
+  return found;
 }
 
-std::uint32_t Revocations::stamp_of(const DhPublic& client) const {
-  const List word = about(client);
-  return word.empty() ? 0 : word.front().stamp;
+std::uint32_t Revocations::stamp_of(const Name& name) const {
+  const auto held = std::ranges::find(list_, name, &wire::Revocation::client);
+  return held != list_.end() ? held->stamp : 0;
 }
 
-std::size_t Revocations::pages() const {
-  return list_.empty() ? 1 : (list_.size() - 1) / wire::kRevocationsInKnock + 1;
+bool Revocations::covers(const wire::Revocation& revocation) const {
+  return std::ranges::any_of(list_, [&](const wire::Revocation& held) {
+    return held.client == revocation.client && held.stamp >= revocation.stamp;
+  });
+}
+
+bool Revocations::has_common(const DhPublic& client) const {
+  return stamp_of(name_of(client)) % 2 == 1;
 }
 
 Revocations::List Revocations::page(std::size_t number) const {
-  const auto rest = std::span(list_).subspan(number % pages() * wire::kRevocationsInKnock);
+  const std::size_t pages = list_.empty() ? 1 : (list_.size() - 1) / wire::kRevocationsInKnock + 1;
+  const auto rest = std::span(list_).subspan(number % pages * wire::kRevocationsInKnock);
   const auto some = rest.first(std::min(rest.size(), wire::kRevocationsInKnock));
   return {some.begin(), some.end()};
 }
@@ -81,6 +98,11 @@ Revocations::List Revocations::page(std::size_t number) const {
 bool Revocations::are_in(const List& others) const {
   return std::ranges::all_of(
       page(0), [&](const wire::Revocation& one) { return std::ranges::count(others, one) > 0; });
+}
+
+Revocations::List lifts_in(Revocations::List list) {
+  std::erase_if(list, [](const wire::Revocation& one) { return one.stamp % 2 == 1; });
+  return list;
 }
 
 Revocations::List load_revocations(const Path& file) {

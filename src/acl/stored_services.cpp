@@ -5,6 +5,7 @@
 
 #include <future>
 
+#include "acl/stored_decisions.h"
 #include "base/error.h"
 #include "base/log.h"
 #include "directory/any_key.h"

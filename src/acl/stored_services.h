@@ -28,8 +28,8 @@ void read_keys_and_clients(const Path& state, std::chrono::seconds period_length
 // Makes the missing keys, notes the addresses, and then reads the lists of clients again.
 void store_keys(const Path& state, StoredServices& services);
 
-// It is outside `keys/`, since it tells of this host's own lists: a host that got a copy would take
-// each difference from its own for the operator's word.
+// It is outside `keys/`, since it tells of this host's own lists: a host that got a copy would miss
+// each client that it does not list itself.
 Path decisions_file(const Path& state, const std::string& name);
 
 // From STATE/host-id, which is made if it is missing. If the disk refuses, it is one that lasts for

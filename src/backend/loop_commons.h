@@ -79,7 +79,6 @@ class LoopCommons {
 
   // Another process has the state folder, for now or for good.
   std::atomic<bool> lent = false;
-  std::atomic<Time> lent_at;
   // While it is lent: it has acted on all that its successors had told it by then.
   std::atomic<Time> caught_up_at;
   // Its streams wait once that is this long ago.

@@ -219,10 +219,15 @@ int lh_accept(lh_listener* listener, int timeout_ms, lh_stream** stream) {
 }
 
 int lh_listener_allow(lh_listener* listener, const char* public_key) {
-  return change_list(listener, public_key,
-                     [](Host& host, auto& service, const auto& key, const auto& done) {
-                       host.allow(service.name(), to_hex(key.bytes), key, done);
-                     });
+  return change_list(
+      listener, public_key, [](Host& host, auto& service, const auto& key, const auto& done) {
+        host.allow(service.name(), {to_hex(key.bytes), key},
+                   [done](const auto& failure, const auto& asked) {
+                     if (const auto doubt = asked.doubt_of_allow(); doubt && !failure)
+                       log::warning("{}", *doubt);
+                     done(failure);
+                   });
+      });
 }
 
 int lh_listener_revoke(lh_listener* listener, const char* public_key) {

@@ -158,7 +158,8 @@ int lh_listener_ready(lh_listener* listener, int timeout_ms);
 int lh_accept(lh_listener* listener, int timeout_ms, lh_stream** stream);
 /* For LH_ADMIT_ALLOWED, up to 192 keys. The list is stored if the listener has a name. To revoke a
  * key resets its streams, and none that waits is accepted. Any other host of the address hears of
- * it afterwards. */
+ * it afterwards. To allow one first asks those whom they have revoked, for up to 10 s, and logs a
+ * warning if it could not. */
 int lh_listener_allow(lh_listener* listener, const char* public_key);
 int lh_listener_revoke(lh_listener* listener, const char* public_key);
 /* Streams that have been accepted go on, until you listen at the same address again. */

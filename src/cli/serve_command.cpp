@@ -221,6 +221,7 @@ int serve(const Arguments& arguments) try {
   };
   daemon.role_health = [&] { return host.health(); };
   daemon.troubles = [&] { return troubles_of(host.health(), control); };
+  daemon.open_question = [&] { return host.open_question(); };
   daemon.reload = [&](const DiskDone& done) {
     const Arguments now = arguments.reread(Reloadable::options());
     if (NetworkFile::load(now["network"].path()).id() != options.network.id()) {

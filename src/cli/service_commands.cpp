@@ -100,12 +100,8 @@ std::string describe_services(const Json& answer) {
   return rows.empty() ? "no services" : rows;
 }
 
-// A host of release 0.4.0 names hosts that have not confirmed, and calls that no error.
 std::string describe_revocation(const Json& answer) {
   std::string lines = "revoked: " + answer.at("revoked").get<std::string>();
-  for (const Json& instance : answer.at("unconfirmed"))
-    lines +=
-        fmt::format("\nunconfirmed: instance {} has not answered", instance.get<std::string>());
   for (const std::string& host : answer.value("forgotten", std::vector<std::string>()))
     lines += fmt::format("\nforgotten: host {}, which may serve the client if it returns", host);
   return lines;
@@ -163,7 +159,7 @@ Command service_revoke_command() {
           .summary = "Shut a client out on every host of a service, and end its streams.",
           .example = "lanternhouse service revoke --state ./host ssh alice",
           .options = {name_operand(),
-                      client_operand(),
+                      operand("client", "CLIENT", "Your name for the client, or its key"),
                       {"forget-silent", "", "Take the hosts that do not answer to be gone for good",
                        Option::kSwitch},
                       state_option("host"),

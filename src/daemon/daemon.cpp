@@ -162,8 +162,11 @@ int Daemon::run(const std::function<Json()>& status) {
 }
 
 void Daemon::answer_reload(const Reply& reply) const {
-  try_reloading([reply](const auto& failure) {
-    failure ? reply.fail("failed", *failure) : reply.send({{"reloaded", true}});
+  try_reloading([this, reply](const auto& failure) {
+    if (failure) return reply.fail("failed", *failure);
+    if (const auto question = open_question())
+      return reply.fail("undecided", "the files were reloaded, but " + *question);
+    reply.send({{"reloaded", true}});
   });
 }
 

@@ -74,6 +74,8 @@ class Daemon {
   std::function<bool()> is_asleep = [] { return false; };
   // On SIGHUP and the request "reload". If it fails or throws, the daemon goes on as it was.
   std::function<void(const DiskDone&)> reload;
+  // What a reload that worked leaves for the operator to decide. The request then fails with it.
+  std::function<std::optional<std::string>()> open_question = [] { return std::nullopt; };
   // What is wrong now: by default, the trouble that `status` gives. Each is logged once it has
   // lasted a few seconds, and again when it ends.
   std::function<std::set<std::string>()> troubles = [this] { return trouble_in_status(); };

@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "base/log.h"
 #include "control/answer.h"
+#include "crypto/client_key_text.h"
 #include "daemon/predecessors.h"
 #include "daemon/replacement.h"
 
@@ -78,7 +79,6 @@ void Lender::lend(const Json& request, const Reply& reply) {
     reply.send(terms);
   }));
   daemon_.loop().hold_disk(true);
-  host_.loop_commons()->lent_at = daemon_.loop().now();
   host_.loop_commons()->caught_up_at = daemon_.loop().now();
   host_.loop_commons()->lent = true;
   watch_backlog();
@@ -117,6 +117,17 @@ void Lender::answer_successors(const Reply& borrower) {
     log::info(
         "a newer process has later keys for a service, or has made it private, so that ends here");
     on_superseded(*name);
+  });
+  handle("clients", {"address", "keys"}, [this](const Json& news) {
+    const auto name = name_at(host_, news.at("address"));
+    if (!name) return;
+    ClientKeys keys;
+    for (const std::string text : news.at("keys")) {
+      if (const auto key = parse_client_key(text)) keys.push_back(*key);
+    }
+    AclStore& clients = *host_.clients_of(*name);
+    clients.record()->narrow(keys);
+    clients.review();
   });
   handle("removed", {"address"}, [this](const Json& news) {
     const auto name = name_at(host_, news.at("address"));

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "base/log.h"
+#include "crypto/client_key_text.h"
 
 namespace lh {
 namespace {
@@ -76,6 +77,12 @@ void Predecessors::tell_access(const std::string& name) {
   Json news = access_to(host_, name);
   news["command"] = "serving";
   tell(news);
+  const ClientRecord& record = *host_.clients_of(name)->record();
+  if (record.mode() != ClientRecord::Mode::kListed) return;
+  Json keys = Json::array();
+  for (const DhPublic& key : record.admitted().value_or(ClientKeys()))
+    keys.push_back(format_client_key(key));
+  tell({{"command", "clients"}, {"address", news["address"]}, {"keys", keys}});
 }
 
 void Predecessors::tell(const Json& news) {

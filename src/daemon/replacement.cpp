@@ -116,7 +116,7 @@ Replacement::Replacement(SystemLoop& loop, Host& host, Loan& loan)
     } catch (const UsageError& error) {
       throw Error(error.what());
     }
-    lender_runs_[name] = was.at("run");
+    own.note_replaced(was.at("run"));
     own.sessions().take_word(was.at("passed").get<std::vector<std::string>>());
     // Its descriptor would shut the lender or its visitors out, or let strangers in.
     if (supersedes(now, was) || was.at("private") != now["private"] ||
@@ -191,9 +191,6 @@ bool Replacement::commit() {
     return false;
   }
   watchdog_.reset();
-  for (const auto& [name, start] : lender_runs_) {
-    if (Service* service = host_.find(name)) service->note_replaced(start);
-  }
   release(unchecked_);
   release(held_back_);
   return true;

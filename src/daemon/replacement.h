@@ -69,8 +69,6 @@ class Replacement {
   std::unique_ptr<Watchdog> watchdog_;
   // The lender's health, by each service's address.
   std::map<std::string, Json> before_;
-  // The InstanceId::start of its instances, by the names that their services have here.
-  std::map<std::string, std::uint32_t> lender_runs_;
   // The services that are held back until the replacement is decided, and the rest, which are so
   // until all that this machine alone can show is well.
   std::set<std::string> held_back_;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "acl/stored_decisions.h"
 #include "base/error.h"
 #include "base/log.h"
 #include "control/answer.h"
@@ -38,6 +39,7 @@ DiskDone once_stored(const Reply& reply, const Task& then) {
   return [=](const auto& failure) {
     if (!failure) return reply.attempt(then);
     if (failure->starts_with(kUnknownOutcome)) return reply.fail("unknown", *failure);
+    if (*failure == kLentMeanwhile) return reply.fail(kBeingReplaced, *failure);
     reply.fail(*failure == kDiskHung ? "timeout" : "failed", *failure);
   };
 }
@@ -148,8 +150,8 @@ Json HostControl::bequest() const {
     Json& one = all.emplace_back(Json{{"request", added.request}, {"clients", Json::object()}});
     // Any other has them on the disk.
     if (!host_.config_of(name).key) continue;
-    const ClientKeeper& clients = *host_.clients_of(name);
-    for (const auto& [client, key] : clients.guests().allowed())
+    const AclStore& clients = *host_.clients_of(name);
+    for (const auto& [client, key] : clients.list().allowed())
       one["clients"][client] = format_client_key(key);
     one["decisions"] = to_hex(stored_form(clients.record()->decisions()));
   }
@@ -256,17 +258,25 @@ void HostControl::allow(const Json& request, const Reply& reply) {
   const Setting given = fields(request);
   const std::string name = given["name"].word();
   const std::string client = read_name(given["client"]);
-  const auto answer = [=, this](const std::optional<Acknowledgement>& done) {
-    if (host_.find(name) != nullptr && !host_.clients_of(name)->guests().allowed().contains(client))
-      return reply.fail("failed", kOvertaken);
-    reply.send({{"allowed", client}, {"published", done.has_value()}});
+  const auto publish = [=, this](const RevocationReach& asked) {
+    Json outcome{{"allowed", client}, {"published", false}};
+    if (const auto doubt = asked.doubt_of_allow())
+      outcome.update({{"unasked", asked.unconfirmed}, {"warning", *doubt}});
+    // The client stays on the list, even if the service is removed.
+    reply.otherwise(outcome);
+    Service* service = host_.find(name);
+    if (service == nullptr || service->standing_by()) return;
+    service->publish([=, this](const std::optional<Acknowledgement>& done) mutable {
+      if (host_.find(name) != nullptr && !host_.clients_of(name)->list().allowed().contains(client))
+        return reply.fail("failed", kOvertaken);
+      outcome["published"] = done.has_value();
+      reply.send(outcome);
+    });
   };
-  host_.allow(name, client, read_client_key(given["key"]), once_stored(reply, [=, this] {
-                // The client stays on the list, even if the service is removed.
-                reply.otherwise({{"allowed", client}, {"published", false}});
-                Service* service = host_.find(name);
-                if (service != nullptr && !service->standing_by()) service->publish(answer);
-              }));
+  host_.allow(name, {client, read_client_key(given["key"])},
+              [=](const auto& failure, const RevocationReach& asked) {
+                once_stored(reply, std::bind_front(publish, asked))(failure);
+              });
 }
 
 void HostControl::revoke(const Json& request, const Reply& reply) {
@@ -274,12 +284,13 @@ void HostControl::revoke(const Json& request, const Reply& reply) {
   const std::string name = given["name"].word();
   const std::string client = given["client"].word();
   const bool forget_silent = given.flag("forget-silent");
-  const std::weak_ptr<ClientKeeper> keeper = host_.clients_of(name);
+  const std::weak_ptr<AclStore> store = host_.clients_of(name);
   const auto key = std::make_shared<DhPublic>();
   const auto answer = [=](const RevocationReach& reach) {
-    const auto clients = keeper.lock();
+    const auto clients = store.lock();
     if (!clients) return;
-    if (!clients->record()->revocations().has(*key))
+    const ClientRecord& record = *clients->record();
+    if (!record.is_revoked(*key) || !record.revocations().has_common(*key))
       return reply.fail("failed",
                         "the client was allowed again meanwhile, here or on another host");
     const Json outcome = revocation_outcome(client, reach);
@@ -288,12 +299,12 @@ void HostControl::revoke(const Json& request, const Reply& reply) {
     reply.otherwise(outcome);
     clients->finish(client, [=](const auto& /*failure*/) { reply.send(outcome); });
   };
-  *key = keeper.lock()->revoke(client, once_stored(reply, [=, this] {
-                                 // For a service that ends before it has heard from the others.
-                                 reply.otherwise(revocation_outcome(client, {}));
-                                 if (Service* service = host_.find(name))
-                                   service->await_revocations(forget_silent, answer);
-                               }));
+  *key = store.lock()->revoke(client, once_stored(reply, [=, this] {
+                                // For a service that ends before it has heard from the others.
+                                reply.otherwise(revocation_outcome(client, {}));
+                                if (Service* service = host_.find(name))
+                                  service->await_revocations(forget_silent, answer);
+                              }));
 }
 
 }  // namespace lh

@@ -58,6 +58,7 @@ void Node::sleep() {
   route_.switch_off();
   loop_.stop_clock(true);
   if (client_) client_->set_asleep(true);
+  if (host_) host_->note_asleep();
 }
 
 void Node::wake() {

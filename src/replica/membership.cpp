@@ -169,8 +169,7 @@ bool Membership::merge(const DescriptorContents& shown) {
       learn(entry);
     }
   }
-  record_->merge(shown.revocations, source_of(shown));
-  review_record();
+  merge_revocations(shown);
   if (!ranked_) choose_rank();
   ranked_ |= looked_;
   decide();
@@ -201,7 +200,6 @@ void Membership::note_listed() {
   dead_runs_.clear();
   ranked_ = true;
   if (!std::exchange(listed_, true)) claimed_at_ = ++edition_;
-  review_grants();
 }
 
 wire::Knock Membership::knock_for(const InstanceId& id) const {
@@ -220,32 +218,36 @@ wire::Knock Membership::knock_for(const Instance& entry) const {
                     .revocations = revocations().page(0),
                     .clients = clients_mark_};
   knock.extensions.set(revocations().digest());
+  if (replaced_) knock.extensions.set(wire::ReplacedRun{*replaced_});
   // With more points, a knock may have no room for them.
   if (record_->mode() == ClientRecord::Mode::kListed && self_.points.size() <= kSmallPrivatePoints)
     knock.extensions.set(wire::FurtherLoops{further_loops()});
   return knock;
 }
 
-// A copy of a whole machine has its host's id, and must not be taken for its restart.
 void Membership::note_alive(Sibling& sibling) {
   sibling.liveness = Liveness::kAlive;
   record_->set_given_up(sibling.entry.id, false);
   note_host(sibling.entry.id);
   const std::uint32_t host = sibling.entry.id.host;
-  sibling.has_twin |= host == self_.id.host;
+  if (host == self_.id.host) sibling.lived_beside.insert(self_.id.start);
   for (auto& [id, other] : siblings_) {
-    if (id.host == host && other.liveness == Liveness::kAlive && other.met > sibling.met)
-      sibling.has_twin = other.has_twin = true;
+    if (id.host != host || other.liveness != Liveness::kAlive || other.met <= sibling.met) continue;
+    sibling.lived_beside.insert(id.start);
+    other.lived_beside.insert(sibling.entry.id.start);
   }
 }
 
-// So it was a restart, and the run that is left can have a successor of its own.
-void Membership::note_twin_left(std::uint32_t host) {
-  const auto is_twin = [host](const auto& it) {
-    return it.first.host == host && it.second.has_twin;
-  };
-  if (host != self_.id.host && std::ranges::count_if(siblings_, is_twin) == 1)
-    std::ranges::find_if(siblings_, is_twin)->second.has_twin = false;
+// A copy of a whole machine has its host's id, and must not be taken for its restart. Two runs on
+// one folder live together only if one replaces the other.
+bool Membership::may_be_clone(const Sibling& sibling) const {
+  const InstanceId& id = sibling.entry.id;
+  return std::ranges::any_of(sibling.lived_beside, [&](std::uint32_t start) {
+    if (start == sibling.replaces) return false;
+    if (InstanceId{id.host, start} == self_.id) return replaced_ != id.start;
+    const auto other = siblings_.find({id.host, start});
+    return other == siblings_.end() || other->second.replaces != id.start;
+  });
 }
 
 void Membership::take(const wire::Knock& knock) {
@@ -262,6 +264,7 @@ void Membership::take(const wire::Knock& knock) {
     sibling.unpublished |= is_news;
     if (const auto loops = knock.extensions.get<wire::FurtherLoops>())
       sibling.further_loops = loops->hosts;
+    if (const auto run = knock.extensions.get<wire::ReplacedRun>()) sibling.replaces = run->start;
     if (entry.version == sibling.version) {
       sibling.serving = knock.serving;
       sibling.publishing = knock.publishing;
@@ -306,9 +309,9 @@ void Membership::note_answer(const InstanceId& id, Edition edition,
     if (edition >= revoked_at_ && !answer.revoked_more) sibling.clients = answer.clients;
   }
   sibling.confirmed = std::max(sibling.confirmed, edition);
-  const bool has_all = note_revocations_held(sibling, edition, answer);
+  note_revocations_held(sibling, edition, answer);
   // It may not serve without them.
-  if (has_all && !answer.revoked_more) sibling.asked = std::max(sibling.asked, edition);
+  if (!answer.revoked_more) sibling.asked = std::max(sibling.asked, edition);
   if (&sibling == leader() && !is_leaving(self_.priority)) {
     introduced_ |= answer.serving && edition == edition_ && !self_.points.empty();
     if (!answer.serving) seek_leader_of(sibling);
@@ -340,19 +343,24 @@ void Membership::note_silent(InstanceId id, std::uint32_t version, WallTime now)
   Sibling& sibling = found->second;
   sibling.liveness = Liveness::kSilent;
   sibling.serving = sibling.publishing = false;
+  const auto succeeds_it = [&](const InstanceId& run, const wire::Priority& priority) {
+    return run.host == id.host && !(is_leaving(priority) && sibling.replaces == run.start);
+  };
   const bool has_successor =
-      id.host == self_.id.host || any_of(siblings_, [&](const Sibling& it) {
-        return it.entry.id.host == id.host && it.liveness == Liveness::kAlive;
+      succeeds_it(self_.id, self_.priority) || any_of(siblings_, [&](const Sibling& it) {
+        return it.liveness == Liveness::kAlive && succeeds_it(it.entry.id, it.priority);
       });
-  const bool has_left = is_leaving(sibling.priority) || id == replaced_;
-  if ((has_successor && !sibling.has_twin) || has_left) {
+  const bool has_left =
+      is_leaving(sibling.priority) || (id.host == self_.id.host && id.start == replaced_);
+  if ((has_successor && !may_be_clone(sibling)) || has_left) {
     if (id.host == self_.id.host) {
       dead_runs_.insert(id);
       if (!has_left && !sibling.entry.points.empty()) dropped_runs_.push_back(sibling.entry);
     }
-    const bool was_twin = sibling.has_twin;
     siblings_.erase(found);
-    if (was_twin) note_twin_left(id.host);
+    for (auto& [run, other] : siblings_) {
+      if (run.host == id.host) other.lived_beside.erase(id.start);
+    }
     changed_ = true;
     // Or each restart would rank a step lower.
     if (starting_ && !replaces_ && id.host == self_.id.host) choose_rank();
@@ -422,7 +430,7 @@ void Membership::look() {
 }
 
 void Membership::decide() {
-  review_grants();
+  if (looked_ && !record_->missing().empty() && !has_other_hosts()) record_->forget_missing();
   review_fitness();
   join_shared_rank();
   if (is_leaving(self_.priority) || leader() != nullptr) {

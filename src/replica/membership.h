@@ -38,10 +38,11 @@ class Membership {
     bool unpublished = false;
     // As it last said, while it had the same revocations.
     std::optional<wire::ClientsMark> clients;
-    // The order in which they became known, and whether it has lived beside another run of its
-    // host.
+    // The order in which they became known.
     std::uint64_t met = 0;
-    bool has_twin = false;
+    // By InstanceId::start: the runs of its host that it has lived beside, and the one it replaces.
+    std::set<std::uint32_t> lived_beside;
+    std::optional<std::uint32_t> replaces;
     // It is another loop of this process.
     bool is_own_loop = false;
     // The last edition that it has answered, or was too busy for, and the last that it answered.
@@ -73,8 +74,8 @@ class Membership {
   // It was frozen or cut off, so it has missed knocks, and the silences that it found mean nothing.
   // After a long absence, instances that it does not know of may have started.
   void note_absence(bool was_long);
-  // It has taken the place of that run of its host, which is therefore no clone.
-  void note_replaced(std::uint32_t start) { replaced_ = {self_.id.host, start}; }
+  // It is taking the place of that run of its host, which is therefore no clone.
+  void note_replaced(std::uint32_t start) { replaced_ = start; }
 
   // What the directories say. `merge` returns whether the descriptor has all that it would publish.
   bool merge(const DescriptorContents& shown);
@@ -143,7 +144,12 @@ class Membership {
     std::vector<std::uint32_t> hosts;
     bool empty() const { return instances.empty() && hosts.empty(); }
   };
-  Unconfirmed unconfirmed() const { return unconfirmed_since(revoked_at_); }
+  Unconfirmed unconfirmed() const { return lacking(revoked_at_, &Sibling::stored); }
+  // It will compare revocations with every other instance. `unheard` names those that have yet to.
+  Edition ask_all() { return ++edition_; }
+  Unconfirmed unheard(Edition asked) const { return lacking(asked, &Sibling::holds); }
+  // As far as its record knows, however long gone.
+  bool has_other_hosts() const;
   // Takes the other hosts of which no instance answers to be gone for good, and returns them.
   Hosts forget_silent_hosts();
 
@@ -172,17 +178,16 @@ class Membership {
   bool learn(const Instance& entry);
   void doubt_earlier_runs();
   bool review_record();
-  ClientRecord::Source source_of(const DescriptorContents& shown) const;
-  void review_grants();
+  void merge_revocations(const DescriptorContents& shown);
   bool has_revocations_of(const wire::Knock& knock) const;
-  bool note_revocations_held(Sibling& sibling, Edition edition, const wire::KnockAnswer& answer);
-  Unconfirmed unconfirmed_since(Edition edition) const;
+  void note_revocations_held(Sibling& sibling, Edition edition, const wire::KnockAnswer& answer);
+  Unconfirmed lacking(Edition edition, Edition Sibling::*proof) const;
   void note_host(const InstanceId& id);
-  std::set<std::uint32_t> loops_spoken_for(Edition edition) const;
+  std::set<std::uint32_t> loops_spoken_for(Edition edition, Edition Sibling::*proof) const;
   void review_readers();
   void review_fitness();
   void note_alive(Sibling& sibling);
-  void note_twin_left(std::uint32_t host);
+  bool may_be_clone(const Sibling& sibling) const;
   bool must_hear(const Sibling& sibling) const;
   void seek_leader_of(const Sibling& idle);
   bool is_first() const;
@@ -200,7 +205,6 @@ class Membership {
   std::shared_ptr<ClientRecord> record_;
   // What it last saw of the record.
   std::uint64_t record_version_ = 0;
-  std::uint64_t grants_made_ = 0;
   wire::RevocationsDigest digest_;
   Readers readers_;
   wire::ClientsMark clients_mark_ = 0;
@@ -212,17 +216,15 @@ class Membership {
   // never meet.
   std::set<InstanceId> dead_runs_;
   std::vector<Instance> dropped_runs_;
-  std::optional<InstanceId> replaced_;
+  std::optional<std::uint32_t> replaced_;
   std::uint64_t meetings_ = 0;
 
   Role role_ = Role::kLooking;
   Edition edition_ = 1;
-  // Those at which it last began to look, claimed to serve, had its revocations change, and
-  // allowed a client.
+  // Those at which it last began to look, claimed to serve, and had its revocations change.
   Edition look_at_ = 1;
   Edition claimed_at_ = 1;
   Edition revoked_at_ = 0;
-  Edition granted_at_ = 1;
   bool looked_ = false;
   bool fitness_known_ = false;
   bool ranked_ = false;

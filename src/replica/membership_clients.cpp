@@ -13,8 +13,6 @@ void Membership::follow_record() {
 bool Membership::review_record() {
   if (std::exchange(record_version_, record_->version()) == record_->version()) return false;
   review_readers();
-  if (std::exchange(grants_made_, record_->grants_made()) != record_->grants_made())
-    granted_at_ = ++edition_;
   if (std::exchange(digest_, revocations().digest()) == revocations().digest()) return false;
   for (auto& [id, sibling] : siblings_) {
     sibling.clients.reset();
@@ -24,13 +22,20 @@ bool Membership::review_record() {
   return true;
 }
 
-ClientRecord::Source Membership::source_of(const DescriptorContents& shown) const {
-  using enum ClientRecord::Source;
-  if (introduced()) return kAnyHost;
+void Membership::merge_revocations(const DescriptorContents& shown) {
   const auto is_earlier_run = [this](const Instance& entry) {
     return entry.id.host == self_.id.host && entry.id != self_.id;
   };
-  return std::ranges::all_of(shown.instances, is_earlier_run) ? kEarlierRun : kFirstLook;
+  const bool is_earlier = !introduced() && std::ranges::all_of(shown.instances, is_earlier_run);
+  is_earlier ? record_->merge_earlier(shown.revocations) : record_->merge(shown.revocations);
+  review_record();
+}
+
+bool Membership::has_other_hosts() const {
+  const Hosts loops = record_->hosts().size() > 1 ? further_loops() : Hosts();
+  return std::ranges::any_of(record_->hosts(), [&](std::uint32_t host) {
+    return host != self_.id.host && std::ranges::count(loops, host) == 0;
+  });
 }
 
 const Membership::Sibling* Membership::better_listed() const {
@@ -47,14 +52,6 @@ const Membership::Sibling* Membership::better_listed() const {
   return best;
 }
 
-void Membership::review_grants() {
-  const auto may_have_more = [](const auto& held) { return !held.second.clients; };
-  if (record_->has_grants() && introduced() && std::ranges::none_of(siblings_, may_have_more) &&
-      unconfirmed_since(std::max(revoked_at_, granted_at_)).empty()) {
-    record_->settle_grants();
-  }
-}
-
 void Membership::review_readers() {
   const Readers before = std::exchange(readers_, record_->admitted());
   if (before == readers_) return;
@@ -66,55 +63,47 @@ void Membership::review_readers() {
   clients_mark_ = readers_->size() << 24 | load<std::uint32_t>(digest.bytes) >> 8;
 }
 
-// Whether it has just those that the sender has. Release 0.4.0 shows only its newest.
 bool Membership::has_revocations_of(const wire::Knock& knock) const {
-  const auto digest = knock.extensions.get<wire::RevocationsDigest>();
-  return digest ? digest == revocations().digest() : revocations().are_in(knock.revocations);
+  return knock.extensions.get<wire::RevocationsDigest>().value_or(wire::RevocationsDigest()) ==
+         revocations().digest();
 }
 
 void Membership::note_host(const InstanceId& id) {
   if (id.host != self_.id.host && !record_->is_given_up(id)) record_->note_host(id.host);
 }
 
-// Returns whether it has no need of a further page.
-bool Membership::note_revocations_held(Sibling& sibling, Edition edition,
+void Membership::note_revocations_held(Sibling& sibling, Edition edition,
                                        const wire::KnockAnswer& answer) {
-  if (edition < revoked_at_) return true;
-  const auto told = answer.extensions.get<wire::RevocationsHeld>();
-  // Release 0.4.0 does not tell, and has them once it has answered for every page.
-  const bool had_all = sibling.holds >= revoked_at_ || sibling.page + 1 >= revocations().pages();
-  const Held held = told ? told->state : had_all ? Held::kStored : Held::kOthers;
-  if (held == Held::kOthers) {
-    ++sibling.page;
-    return told.has_value();
-  }
-  sibling.page = 0;
-  sibling.holds = std::max(sibling.holds, edition);
+  if (edition < revoked_at_) return;
+  const Held held =
+      answer.extensions.get<wire::RevocationsHeld>().value_or(wire::RevocationsHeld()).state;
+  sibling.page = held == Held::kOthers ? sibling.page + 1 : 0;
+  if (held != Held::kOthers) sibling.holds = std::max(sibling.holds, edition);
   if (held == Held::kStored) sibling.stored = std::max(sibling.stored, edition);
-  return true;
 }
 
-// The further loops of this host, and of those that have stored that edition. One that has ended
+// The further loops of this host, and of those with proof of that edition. One that has ended
 // can return only with its host's disk. None is struck from the record, since a thief could name an
 // honest host, and its word must end with its keys.
-std::set<std::uint32_t> Membership::loops_spoken_for(Edition edition) const {
+std::set<std::uint32_t> Membership::loops_spoken_for(Edition edition,
+                                                     Edition Sibling::*proof) const {
   const Hosts own = further_loops();
   std::set<std::uint32_t> loops(own.begin(), own.end());
   for (const auto& [id, sibling] : siblings_) {
-    if (sibling.stored >= edition)
+    if (sibling.*proof >= edition)
       loops.insert(sibling.further_loops.begin(), sibling.further_loops.end());
   }
   return loops;
 }
 
 // A run that has lent its folder stores nothing, so one run's disk stands for its host.
-Membership::Unconfirmed Membership::unconfirmed_since(Edition edition) const {
+Membership::Unconfirmed Membership::lacking(Edition edition, Edition Sibling::*proof) const {
   std::set<std::uint32_t> hosts(record_->hosts().begin(), record_->hosts().end());
   std::set<std::uint32_t> stored{self_.id.host};
   for (const auto& [id, sibling] : siblings_) {
-    if (sibling.stored >= edition) stored.insert(id.host);
+    if (sibling.*proof >= edition) stored.insert(id.host);
   }
-  const std::set<std::uint32_t> loops = loops_spoken_for(edition);
+  const std::set<std::uint32_t> loops = loops_spoken_for(edition, proof);
   Unconfirmed missing;
   for (const auto& [id, sibling] : siblings_) {
     if (record_->is_given_up(id)) continue;

@@ -151,40 +151,41 @@ void Siblings::review() {
 }
 
 // A check or lookup counts from its start, since its answer may have waited on a stalled line.
+// A successor tells this process its clients itself, before it confirms any revocation.
 Time Siblings::synced_with(const InstanceId& id) const {
+  if (id.host == membership_.self().id.host && is_lent()) return now();
   const auto found = contacts_.find(id);
   if (found == contacts_.end()) return Time::min();
   return std::max(found->second.synced, found->second.unanswered ? looked_ : Time::min());
 }
 
-// With no other process to ask, only the directories can bring what a successor has revoked.
-std::optional<Time> Siblings::synced_with_unmet_successor() const {
-  const auto since = lent_at();
-  const auto is_own = [](const auto& held) { return held.second.is_own_loop; };
-  if (!since || !std::ranges::all_of(membership_.siblings(), is_own)) return std::nullopt;
-  return std::max(*since, looked_);
-}
-
 Time Siblings::lease_start() const {
-  Time start = synced_with_unmet_successor().value_or(now());
+  Time start = now();
   for (const auto& [id, sibling] : membership_.siblings()) start = std::min(start, synced_with(id));
   return start;
 }
 
-bool Siblings::keeps_lease() const { return lease_asked_ > now() - kLeaseKept; }
+bool Siblings::is_lease_refused() const {
+  const auto is_out = [this](const auto& held) {
+    return held.second.unanswered && synced_with(held.first) <= now() - kLease;
+  };
+  return membership_.is_private() && tried_ > looked_ && std::ranges::any_of(contacts_, is_out);
+}
+
+bool Siblings::keeps_lease() const {
+  return lease_asked_ > now() - kLeaseKept || is_lease_refused();
+}
 
 bool Siblings::holds_lease() {
   if (!membership_.is_private()) return true;
-  if (!keeps_lease() || (lent_at() && !renewal_.running())) review_soon();
+  if (!keeps_lease()) review_soon();
   lease_asked_ = now();
   return lease_start() > now() - kLease;
 }
 
 void Siblings::renew_lease() {
   lease_wants_lookup_ = false;
-  const auto unmet = synced_with_unmet_successor();
-  if (!keeps_lease() || (membership_.siblings().empty() && !unmet)) return;
-  lease_wants_lookup_ = unmet && *unmet <= now() - kLease / 2;
+  if (!keeps_lease() || membership_.siblings().empty()) return;
   if (!renewal_.running()) renewal_.start(kLease / 12, [this] { review(); });
   for (const auto& [id, sibling] : membership_.siblings()) {
     const Time synced = synced_with(id);
@@ -240,6 +241,7 @@ void Siblings::look_up() {
       if (learned) learned_ = lookup_began_;
       // One seat can give an old hint, so only a quorum for the present period renews the lease.
       if (has_quorum && !result.later_unknown) looked_ = lookup_began_;
+      tried_ = lookup_began_;
       end_lookup(learned);
     };
   });
@@ -438,9 +440,18 @@ std::optional<Bytes> Siblings::answer_knock(const wire::IntroToken& token, const
   return std::nullopt;
 }
 
-void Siblings::await_confirmations(std::function<void(bool)> done) {
-  waiters_.push_back({now(), std::move(done)});
-  review_soon();
+void Siblings::await_confirmations(Awaited done) {
+  waiters_.push_back({now(), std::nullopt, std::move(done)});
+  origin_.is_asleep() ? answer_waiters() : review_soon();
+}
+
+void Siblings::await_answers(Membership::Edition asked, Awaited done) {
+  // With nobody to ask, only the lookup of its start is worth a wait.
+  const bool alone = membership_.siblings().empty() && !membership_.has_other_hosts();
+  if (alone && !membership_.wants_lookup()) return done(true);
+  waiters_.push_back({alone ? made_ : now(), asked, std::move(done)});
+  std::ranges::stable_sort(waiters_, {}, &Waiter::began);
+  origin_.is_asleep() ? answer_waiters() : review_soon();
 }
 
 // Apart from the membership's own need. A host may have started while this one was out of touch.
@@ -448,28 +459,42 @@ bool Siblings::is_lookup_needed() const {
   return lease_wants_lookup_ || (!waiters_.empty() && learned_ < waiters_.back().began);
 }
 
+Membership::Unconfirmed Siblings::awaited_by(const Waiter& waiter) const {
+  return waiter.asked ? membership_.unheard(*waiter.asked) : membership_.unconfirmed();
+}
+
 void Siblings::seek_confirmations() {
-  if (waiters_.empty()) return;
-  for (const InstanceId& id : membership_.unconfirmed().instances) {
-    const bool silent = membership_.siblings().at(id).liveness == Liveness::kSilent;
-    const Contact& contact = contacts_.at(id);
-    if (!contact.turn && contact.checked + (contact.unanswered ? kRetryGap : kStoreGap) <= now())
-      check(id, silent ? Kind::kOnce : Kind::kUrgent);
+  for (const Waiter& waiter : waiters_) {
+    for (const InstanceId& id : awaited_by(waiter).instances) {
+      const bool silent = membership_.siblings().at(id).liveness == Liveness::kSilent;
+      const Contact& contact = contacts_.at(id);
+      if (!contact.turn && contact.checked + (contact.unanswered ? kRetryGap : kStoreGap) <= now())
+        check(id, silent ? Kind::kOnce : Kind::kUrgent);
+    }
   }
 }
 
+bool Siblings::is_satisfied(const Waiter& waiter) const {
+  const Membership::Unconfirmed awaited = awaited_by(waiter);
+  if (!waiter.asked)
+    return awaited.empty() && now() >= dropped_lease_end_ && !membership_.owes_news();
+  return std::ranges::all_of(awaited.instances, [&](const InstanceId& id) {
+    return membership_.siblings().at(id).liveness == Liveness::kSilent &&
+           contacts_.at(id).checked >= waiter.began;
+  });
+}
+
 void Siblings::answer_waiters() {
-  while (!waiters_.empty()) {
-    const Time began = waiters_.front().began;
-    const bool is_due = began + kLongestConfirmation <= now();
-    const bool has_looked = learned_ >= began || (is_due && hinted_ && lookup_began_ >= began);
-    const bool is_held = membership_.unconfirmed().empty() && now() >= dropped_lease_end_ &&
-                         !membership_.owes_news();
-    if (!is_due && !(has_looked && is_held)) return;
-    const auto done = std::move(waiters_.front().done);
-    waiters_.erase(waiters_.begin());
-    done(has_looked);
-  }
+  std::vector<Task> answers;
+  std::erase_if(waiters_, [&](const Waiter& waiter) {
+    const bool is_due = waiter.began + kLongestConfirmation <= now() || origin_.is_asleep();
+    const bool has_looked =
+        learned_ >= waiter.began || (is_due && hinted_ && lookup_began_ >= waiter.began);
+    if (!is_due && !(has_looked && is_satisfied(waiter))) return false;
+    answers.emplace_back(std::bind_front(waiter.done, has_looked));
+    return true;
+  });
+  for (const Task& answer : answers) answer();
 }
 
 }  // namespace lh

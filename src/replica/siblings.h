@@ -41,12 +41,19 @@ class Siblings {
   // Whether it has every revocation that was made over a few seconds ago, on any host: each other
   // instance has answered a knock since then, or else the directories have. Asking renews that.
   bool holds_lease();
-  // Looks for instances that it does not know of, and calls `done` once the membership has none
-  // unconfirmed, or their leases have run out. It gets whether a directory answered.
-  void await_confirmations(std::function<void(bool has_looked)> done);
+  // Its lease has run out, and neither another instance nor the directories will renew it.
+  bool is_lease_refused() const;
+  // Both look for instances that it does not know of. `done` gets whether a directory answered.
+  using Awaited = std::function<void(bool has_looked)>;
+  // Until the membership has none unconfirmed, or their leases have run out.
+  void await_confirmations(Awaited done);
+  // Until each instance has given its revocations since that edition, or has been found silent.
+  void await_answers(Membership::Edition asked, Awaited done);
+  // Ends those waits that are over. No timer runs during a sleep, so that ends them all.
+  void answer_waiters();
 
-  // Since when a successor has had this process's state folder, if one has.
-  std::function<std::optional<Time>()> lent_at = [] { return std::nullopt; };
+  // Whether a successor has this process's state folder.
+  std::function<bool()> is_lent = [] { return false; };
   // The membership may have changed.
   Callback<> on_change;
   // A lookup has found this, and the membership has merged it.
@@ -69,7 +76,9 @@ class Siblings {
   };
   struct Waiter {
     Time began;
-    std::function<void(bool)> done;
+    // Nothing if it waits for confirmations.
+    std::optional<Membership::Edition> asked;
+    Awaited done;
   };
 
   Time now() const { return origin_.loop().now(); }
@@ -90,10 +99,10 @@ class Siblings {
   void watch(bool hurried);
   void seek_original();
   void note_heard(const InstanceId& id);
-  std::optional<Time> synced_with_unmet_successor() const;
   bool is_lookup_needed() const;
+  Membership::Unconfirmed awaited_by(const Waiter& waiter) const;
+  bool is_satisfied(const Waiter& waiter) const;
   void seek_confirmations();
-  void answer_waiters();
 
   Origin& origin_;
   RosterRings& rings_;
@@ -102,6 +111,7 @@ class Siblings {
   const Identity& identity_;
   Membership& membership_;
   const Colour colour_;
+  const Time made_ = now();
   std::optional<Time> started_;
   bool cut_off_ = false;
   bool superseded_ = false;
@@ -116,6 +126,8 @@ class Siblings {
   Time lookup_began_{};
   Time learned_ = Time::min();
   Time looked_ = Time::min();
+  // When the last lookup that has ended began.
+  Time tried_ = Time::min();
   Time lease_asked_ = Time::min();
   // An instance that was dropped as silent may only have paused, with a lease until then.
   Time dropped_lease_end_ = Time::min();

@@ -186,7 +186,7 @@ void Host::check_key(const StoredService& found, const Service& running) const {
 void Host::check_clients(const StoredService& found) const {
   const ServiceConfig& config = found.config;
   const auto held = stored_clients_.find(config.name);
-  const bool unsettled = held != stored_clients_.end() && !held->second->guests().settled();
+  const bool unsettled = held != stored_clients_.end() && !held->second->list().settled();
   if (!stores(config) || (!found.named && !unsettled)) return;
   // One lost line must not open a service to everyone.
   if (!is_private(config)) {
@@ -196,7 +196,7 @@ void Host::check_clients(const StoredService& found) const {
                     config.name, service_file(state_, config.name, ".clients").string()));
   }
   GuestList most = found.named.value_or(GuestFile()).guests;
-  if (unsettled) most = held->second->guests().wanted_with(most);
+  if (unsettled) most = held->second->list().wanted_with(most);
   check_client_count(config.name, *config.clients, most);
 }
 
@@ -309,21 +309,20 @@ void Host::take_place() {
   for (auto& [name, entry] : services_) entry.clients->take_place();
 }
 
-std::shared_ptr<ClientKeeper> Host::keeper_for(const ServiceConfig& config) {
+std::shared_ptr<AclStore> Host::store_for(const ServiceConfig& config) {
   const auto held = stored_clients_.find(config.name);
   if (stores(config) && held != stored_clients_.end()) return held->second;
-  const auto keeper = std::make_shared<ClientKeeper>(
-      origin_.loop(), stores(config) ? state_ : Path(), config.name,
-      [this] { return time_of_word(network_time(origin_), origin_.loop().wall()); });
-  if (stores(config)) stored_clients_[config.name] = keeper;
-  return keeper;
+  const auto store = std::make_shared<AclStore>(origin_.loop(), origin_.random(),
+                                                stores(config) ? state_ : Path(), config.name);
+  if (stores(config)) stored_clients_[config.name] = store;
+  return store;
 }
 
 Service& Host::install(StoredService found) {
   const std::string name = found.config.name;
   const bool stored = stores(found.config);
   Entry& entry = services_[name];
-  if (!entry.clients) entry.clients = keeper_for(found.config);
+  if (!entry.clients) entry.clients = store_for(found.config);
   // Whoever has the old keys knows its points, and may be among its siblings, so it starts afresh.
   if (entry.service && entry.service->identity().terms() != found.identity->terms()) {
     entry.service->withdraw();
@@ -335,7 +334,12 @@ Service& Host::install(StoredService found) {
   entry.config = std::move(found.config);
   entry.configured = found.configured;
   apply(entry, *found.identity);
-  entry.clients->on_change = [&entry] { entry.service->follow_clients(); };
+  entry.admitted = entry.service->membership().readers();
+  entry.clients->on_change = [this, &entry] {
+    entry.service->follow_clients();
+    const Readers& now = entry.service->membership().readers();
+    if (std::exchange(entry.admitted, now) != now) on_installed(entry.config.name);
+  };
   names_by_key_[entry.service->key()] = name;
   if (stored && origin_.began_without_guards() && !made_.contains(name)) {
     if (!std::exchange(new_guards_, true)) log::warning("{}", kLostGuards);
@@ -361,9 +365,27 @@ void Host::apply(Entry& entry, const Identity& identity) {
   };
 }
 
+void Host::allow(const std::string& name, const NamedClient& client, const Allowed& done) {
+  const auto asked = std::make_shared<RevocationReach>();
+  const auto ask = [&](const DiskDone& go_on) {
+    require(name).ask_for_revocations(lifetime_.guard([=, this](const RevocationReach& reach) {
+      *asked = reach;
+      go_on(loop_commons()->lent ? std::optional(std::string(kLentMeanwhile)) : std::nullopt);
+    }));
+  };
+  entry(name).clients->allow(client, ask, [=](const auto& failure) { done(failure, *asked); });
+}
+
+std::optional<std::string> Host::open_question() const {
+  for (const auto& [name, entry] : services_) {
+    if (const auto why = entry.open_question()) return fmt::format("service '{}': {}", name, *why);
+  }
+  return std::nullopt;
+}
+
 void Host::revoke(const std::string& name, const std::string& client, const DiskDone& done) {
   // It calls nothing once it is gone.
-  ClientKeeper& clients = *entry(name).clients;
+  AclStore& clients = *entry(name).clients;
   clients.revoke(client, [&clients, client, done](const auto& failure) {
     if (!failure) clients.finish(client, [](const auto& /*failure*/) {});
     done(failure);
@@ -466,11 +488,16 @@ Json Host::report(Json (Service::*of_each)()) const {
     status.update(std::invoke(of_each, entry.service));
     status["private"] = is_private(entry.config);
     if (admits_any_key(entry.config.clients)) status["any_key"] = true;
-    for (const auto& [client, key] : entry.clients->guests().allowed())
+    for (const auto& [client, key] : entry.clients->list().allowed())
       status["clients"].push_back(client);
-    if (const auto why = entry.clients->refusal(); why && !status.contains("trouble"))
-      status["trouble"] = *why;
-    if (const auto complaint = trouble ? std::nullopt : complaint_in(status)) {
+    std::optional<std::string> complaint = complaint_in(status);
+    // It comes first, since it lasts until the operator acts.
+    if (const auto question = entry.open_question()) {
+      const std::string other = status.value("trouble", "");
+      status["trouble"] = *question + (other.empty() ? "" : "; also, " + other);
+      complaint = *question + (complaint ? "; also, " + *complaint : "");
+    }
+    if (complaint && !trouble) {
       trouble = fmt::format("service '{}': {}", name, *complaint);
     }
     services.push_back(std::move(status));

@@ -2,11 +2,14 @@
 
 #include <set>
 
-#include "acl/client_keeper.h"
+#include "acl/acl_store.h"
 #include "acl/stored_services.h"
 #include "service/service.h"
 
 namespace lh {
+
+// The failure of an `allow` that must go to the host's next process.
+inline constexpr std::string_view kLentMeanwhile = "another process is taking this host's place";
 
 // The daemon that carries services, from none to thousands. It may start before the network exists.
 class Host {
@@ -65,17 +68,20 @@ class Host {
   }
 
   // These change the clients of a private service, and call `done` once that is stored, unless the
-  // service was given its key. They throw UsageError. See ClientKeeper.
-  void allow(const std::string& name, const std::string& client, const DhPublic& key,
-             const DiskDone& done) {
-    entry(name).clients->allow(client, key, done);
-  }
+  // service was given its key. They throw UsageError. See AclStore.
+  // This one first asks the other hosts for their revocations, and says how far it got.
+  using Allowed =
+      std::function<void(const std::optional<std::string>& failure, const RevocationReach& asked)>;
+  void allow(const std::string& name, const NamedClient& client, const Allowed& done);
   // It does not wait for the other hosts.
   void revoke(const std::string& name, const std::string& client, const DiskDone& done);
   // Throws UsageError if there is no service of that name.
-  const std::shared_ptr<ClientKeeper>& clients_of(const std::string& name) {
+  const std::shared_ptr<AclStore>& clients_of(const std::string& name) {
     return entry(name).clients;
   }
+
+  // About the lists of any service: see AclStore::open_question.
+  std::optional<std::string> open_question() const;
 
   // Null if there is none of that name.
   Service* find(const std::string& name);
@@ -90,6 +96,10 @@ class Host {
   const Secret& id() const { return commons_.host_id; }
   std::shared_ptr<LoopCommons> loop_commons() const { return commons_.sessions.servers.commons; }
 
+  // Its clock has stopped, so no `allow` or `revoke` may wait for other hosts.
+  void note_asleep() {
+    for (auto& [name, entry] : services_) entry.service->note_asleep();
+  }
   // See Service::settled.
   bool settled() const;
   // Takes no new sessions, and calls `done` when all streams have ended and the other hosts have
@@ -112,7 +122,8 @@ class Host {
   Callback<const std::string&, const ServiceKey&> on_reachable;
   // It comes inside the call that removes the service.
   Callback<const std::string&, const ServiceKey&> on_removed;
-  // That service has been started, or its keys and settings have been read again.
+  // That service has been started, its keys and settings have been read again, or it admits other
+  // clients.
   Callback<const std::string&> on_installed;
   // It comes inside `bar_all`.
   Callback<const std::string&> on_barred;
@@ -122,9 +133,15 @@ class Host {
  private:
   struct Entry {
     ServiceConfig config;
-    std::shared_ptr<ClientKeeper> clients;
+    std::shared_ptr<AclStore> clients;
     bool configured = false;
     std::unique_ptr<Service> service;
+    // At the last `on_installed`.
+    Readers admitted;
+
+    std::optional<std::string> open_question() const {
+      return clients->open_question(service->membership().has_other_hosts());
+    }
   };
 
   bool stores(const ServiceConfig& config) const { return !config.key && !state_.empty(); }
@@ -138,7 +155,7 @@ class Host {
   void off_loop(const Task& work, std::size_t services, const Task& then, const DiskDone& failed);
   void replace(StoredServices found);
   Service& install(StoredService found);
-  std::shared_ptr<ClientKeeper> keeper_for(const ServiceConfig& config);
+  std::shared_ptr<AclStore> store_for(const ServiceConfig& config);
   void apply(Entry& entry, const Identity& identity);
   Entry& entry(const std::string& name);
   Json report(Json (Service::*of_each)()) const;
@@ -156,7 +173,7 @@ class Host {
   std::map<std::string, Entry> services_;
   std::map<ServiceKey, std::string> names_by_key_;
   // Those that have a file, by service. One outlasts its service until it has settled.
-  std::map<std::string, std::shared_ptr<ClientKeeper>> stored_clients_;
+  std::map<std::string, std::shared_ptr<AclStore>> stored_clients_;
   // The services whose keys were made since the start.
   std::set<std::string> made_;
   // The relays that could be introduction points, as of the last roster.

@@ -72,9 +72,7 @@ Service::Service(HostCommons& commons, const Identity& identity, const ServiceCo
   sessions_.set_clients(admitted_);
   membership_.further_loops = std::bind_front(further_loops, commons.host_id, key());
   membership_.owes_news = [this] { return loops().owes_news.load(); };
-  siblings_.lent_at = [this] {
-    return loops().lent ? std::optional(loops().lent_at.load()) : std::nullopt;
-  };
+  siblings_.is_lent = [this] { return loops().lent.load(); };
   siblings_.on_change = [this] { follow_membership(); };
   siblings_.on_found = [this](const Fetched& found) {
     note_publisher(found.contents());
@@ -249,13 +247,8 @@ void Service::follow_membership() {
   gate_.review();
   const Membership::Sibling* leader = membership_.leader();
   if (leader != nullptr && leader->confirmed == membership_.edition()) points_.note_published();
-  ClientRecord& clients = membership_.record();
-  if (origin_.roster().time_confirmed()) {
-    clients.correct_time(time_of_word(network_time(), origin_.loop().wall()));
-    clients.correct_start(network_time() -
-                          std::chrono::ceil<std::chrono::seconds>(origin_.loop().now() - made_));
-  }
-  if (std::exchange(clients_version_, clients.version()) != clients.version()) on_clients();
+  const std::uint64_t version = membership_.record().version();
+  if (std::exchange(clients_version_, version) != version) on_clients();
   check_reachable();
 }
 
@@ -467,6 +460,10 @@ std::optional<std::string> Service::trouble() const {
   if (!serving() && !identity_.can_sign_at(network_time()))
     return "there is no signing key for this period";
   if (!serving()) return "it is checking that no other host serves it";
+  if (siblings_.is_lease_refused()) {
+    return "it passes no byte, since another of its hosts is silent and too few directories answer "
+           "to tell whom that has revoked";
+  }
   if (find_instance(membership_.contents(), instance()) == nullptr) return left_out();
   // While a new revision is on its way, the last one serves if it names a point that still works.
   const Publisher::Status published = publisher_.status();

@@ -61,6 +61,9 @@ struct RevocationReach {
   bool owes_news = false;
   // The hosts that it has just given up.
   std::vector<std::string> forgotten;
+
+  // What an `allow` must say if its question got no further than this.
+  std::optional<std::string> doubt_of_allow() const;
 };
 
 // One address: its points, descriptor and sessions. Destroying it resets its streams.
@@ -76,7 +79,7 @@ class Service {
   const Identity& identity() const { return identity_; }
   // For the same key and terms. Only the streams of clients that are no longer allowed are touched.
   void configure(const Identity& identity, const ServiceConfig& config);
-  // Its keeper has changed the record of clients.
+  // Its AclStore has changed the record of clients.
   void follow_clients();
   // While it is held back, nobody hears of it, and it is settled once it could publish. Only before
   // the loop has run can it be held.
@@ -102,6 +105,7 @@ class Service {
   // Whether it has ever heard from another host, and not just from this one's loops or runs.
   bool has_met_other_host() const { return has_met_other_host_; }
   bool has_been_reachable() const { return announced_; }
+  void note_asleep() { siblings_.answer_waiters(); }
   // The host's network is back.
   void wake();
   // The host has been frozen or cut off, so another may have taken over.
@@ -110,6 +114,9 @@ class Service {
   bool is_superseded() const { return siblings_.superseded(); }
   // Calls `done` within 10 s. With `forget_silent`, it first forgets the hosts that do not answer.
   void await_revocations(bool forget_silent, std::function<void(const RevocationReach&)> done);
+  // The same for `allow`, which must have the others' revocations to lift them. `unconfirmed` has
+  // those that it could not ask.
+  void ask_for_revocations(std::function<void(const RevocationReach&)> done);
   // `done` gets nothing if the new revision is not acknowledged in time.
   void publish(std::function<void(std::optional<Acknowledgement>)> done);
   // Why it has no descriptor to publish, if it has none.
@@ -178,7 +185,6 @@ class Service {
   // As its sessions and points last had them.
   Readers admitted_;
   Membership::Edition admitted_at_ = 0;
-  const Time made_ = origin_.loop().now();
   // At the last `on_clients`.
   std::uint64_t clients_version_ = 0;
   Membership membership_;

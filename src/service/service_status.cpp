@@ -1,5 +1,5 @@
 // The part of Service that reports to its operator.
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
 
@@ -10,6 +10,14 @@ namespace lh {
 namespace {
 
 std::string in_hex(const InstanceId& id) { return to_hex(wire::encode(id)); }
+
+std::vector<std::string> in_hex(const Membership::Unconfirmed& missing) {
+  std::vector<std::string> names;
+  names.reserve(missing.instances.size() + missing.hosts.size());
+  for (const InstanceId& id : missing.instances) names.push_back(in_hex(id));
+  for (const std::uint32_t host : missing.hosts) names.push_back(to_hex(wire::encode(host)));
+  return names;
+}
 
 Json describe(const InstanceId& id, const wire::Priority& priority, bool serving, bool silent) {
   constexpr std::array kStates{"leaving", "unwell", "well"};
@@ -23,6 +31,18 @@ Json describe(const InstanceId& id, const wire::Priority& priority, bool serving
 
 }  // namespace
 
+std::optional<std::string> RevocationReach::doubt_of_allow() const {
+  std::vector<std::string> unasked;
+  unasked.reserve(unconfirmed.size() + 1);
+  for (const std::string& id : unconfirmed) unasked.push_back("instance " + id);
+  if (!has_looked) unasked.emplace_back("the directories");
+  if (unasked.empty()) return std::nullopt;
+  return fmt::format(
+      "could not ask {} for revocations; one that this host has not heard of will shut the client "
+      "out again, so repeat the 'allow' once all hosts are in touch",
+      fmt::join(unasked, " or "));
+}
+
 void Service::await_revocations(bool forget_silent,
                                 std::function<void(const RevocationReach&)> done) {
   siblings_.await_confirmations([this, forget_silent, done = std::move(done)](bool has_looked) {
@@ -32,10 +52,15 @@ void Service::await_revocations(bool forget_silent,
       for (const std::uint32_t host : membership_.forget_silent_hosts())
         reach.forgotten.push_back(to_hex(wire::encode(host)));
     }
-    const Membership::Unconfirmed missing = membership_.unconfirmed();
-    for (const InstanceId& id : missing.instances) reach.unconfirmed.push_back(in_hex(id));
-    for (const std::uint32_t host : missing.hosts)
-      reach.unconfirmed.push_back(to_hex(wire::encode(host)));
+    reach.unconfirmed = in_hex(membership_.unconfirmed());
+    origin_.loop().defer([done, reach] { done(reach); });
+  });
+}
+
+void Service::ask_for_revocations(std::function<void(const RevocationReach&)> done) {
+  const Membership::Edition asked = membership_.ask_all();
+  siblings_.await_answers(asked, [this, asked, done = std::move(done)](bool has_looked) {
+    const RevocationReach reach{in_hex(membership_.unheard(asked)), has_looked};
     origin_.loop().defer([done, reach] { done(reach); });
   });
 }

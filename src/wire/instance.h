@@ -58,11 +58,11 @@ struct Instance {
   bool operator==(const Instance&) const = default;
 };
 
-// The last word on a client that a host of a private service has shut out.
+// A host of a private service has shut a client out.
 struct Revocation {
-  // The start of a hash of its key.
+  // Six bytes of a hash of its key, and two that are random, or else the hash's next two.
   ByteArray<8> client{};
-  // The higher wins. It is odd while the client is shut out, and even once it is allowed again.
+  // Of two with one name, the higher stays.
   std::uint32_t stamp = 0;
   LH_FIELDS(client, stamp)
   bool operator==(const Revocation&) const = default;

@@ -22,6 +22,14 @@ struct FurtherLoops {
   LH_FIELDS(hosts)
 };
 
+// In a Knock: the InstanceId::start of the run whose state folder its sender has borrowed. So the
+// two are one host, and neither is a clone of the other.
+struct ReplacedRun {
+  static constexpr ExtensionTag kTag = may_ignore(3);
+  std::uint32_t start = 0;
+  LH_FIELDS(start)
+};
+
 // In a KnockAnswer: whether its sender now has just those.
 struct RevocationsHeld {
   static constexpr ExtensionTag kTag = may_ignore(1);

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "client/client.h"
+#include "crypto/client_key_text.h"
 #include "director.h"
 #include "running.h"
 #include "service/host.h"
@@ -90,7 +91,11 @@ TEST_P(SixteenHosts, AllServeSoonAndThenStopOutbiddingEachOther) {
 
   const DhPublic client = config.clients->front();
   config.clients->clear();
-  hosts.front()->process->defer([this] { inside<Host>(*hosts.front()).configure({config}); });
+  hosts.front()->process->defer([&] {
+    Host& host = inside<Host>(*hosts.front());
+    host.revoke("site", format_client_key(client), [](const auto& /*failure*/) {});
+    host.configure({config});
+  });
   const Duration to_revoke =
       until_all([&](Service& one) { return one.membership().revocations().has(client); });
   EXPECT_LE(to_revoke, 3s);

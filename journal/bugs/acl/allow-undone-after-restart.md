@@ -16,3 +16,5 @@ Stamps were at first plain network time, trusted to 4 s. That lags by up to 10 s
 It is a known issue: `RevocationLimits.OneFromSecondsBeforeCanUndoAnAllow`.
 
 **Test.** `ClientRecord.AnAllowLiftsOnlyARevocationThatCameBeforeIt` and `ClientModel.TheLastConfirmedWordForEachClientStands`.
+
+**In 0.5.0** [only `revoke` travels](../../only-revoke-travels.md), and `allow` asks first. No clock is left in it: `test_an_allow_asks_for_revocations_first_and_says_if_it_could_not`.

@@ -13,3 +13,5 @@
 **Cost.** A line that is put back no longer lifts a revocation at a reload. It never did at a start, and the file may be an old copy.
 
 **Test.** `ClientModel.TheLastConfirmedWordForEachClientStands`, which plays random actions on three hosts against a plain model, and `test_a_reload_from_public_to_private_reads_the_revocations`.
+
+**In 0.5.0** [only `revoke` travels](../../only-revoke-travels.md). A start and a reload both shut the client out on that host alone, and ask for a command.

@@ -16,3 +16,5 @@ If the first host returns after the spare's descriptor has expired too, it serve
 **Left.** Hosts whose keys were copied before either served privately, and which have never met, have no way to know of each other.
 
 **Test.** `test_key_limits.py::test_a_revocation_at_a_copy_of_keys_holds_at_the_host_that_they_came_from` was an expected failure before the fix. It puts the spare on a second network, in place of waiting for two descriptors to expire.
+
+**In 0.5.0** what is left is a known limit, `RevocationLimits.AHostThatIsNeverHeardOfIsNotWaitedFor`. No fix can work: a copy of `keys/` changes nothing in the original, and a vault records no host, so a lone host and one with an unmet copy have the same disk and see the same network.

@@ -21,3 +21,5 @@ The fix stays, since a client who is wrongly served is worse than one who must b
 The changelog's steps for the upgrade say so.
 
 **Test.** `test_a_line_deleted_before_a_restored_hosts_first_start_revokes` and `test_a_host_restored_without_its_list_revokes_nobody`. Expected to fail: `test_a_line_deleted_before_the_first_start_after_an_upgrade_revokes`, which removes the files that 0.4.0 lacked, and `ClientRecord.ABackupWithAnUnappliedDeletionCanUndoALaterAllow`.
+
+**In 0.5.0** [only `revoke` travels](../../only-revoke-travels.md). A deleted line revokes nobody elsewhere at any start, so both costs are gone. A restored host says which key it misses: `test_a_line_deleted_before_a_restored_hosts_first_start_asks_for_a_command`. Straight after 0.4.0 it cannot know of one, by the argument above.

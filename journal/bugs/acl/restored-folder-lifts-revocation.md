@@ -11,3 +11,5 @@
 **Cost.** A model tester met that on a host which had only been off. It is a known issue, and the lesser fault.
 
 **Test.** `test_an_old_record_does_not_make_the_setting_lift_a_revocation`, which failed without the fix.
+
+**In 0.5.0** [no file lifts a revocation](../../only-revoke-travels.md#no-file-lifts-a-revocation), at a start or a reload.

@@ -11,3 +11,5 @@
 **Left.** 0.4.0 stored no hosts, so one that is off through an upgrade is unknown until they meet. The changelog has that step.
 
 **Test.** `test_a_host_restored_from_its_keys_still_waits_for_its_standby`.
+
+**In 0.5.0** a host that no file names and no descriptor lists is a [known limit](copied-keys-hide-their-host.md). That also covers a backup from before the two first met.

@@ -13,3 +13,5 @@ To tell them apart the host would have to mark each edit that it applies. A chec
 A comment would stay in the editor's buffer, so that a line which was added and deleted again would revoke nobody. The present error shuts clients out, and `allow` mends it.
 
 **Test.** `test_a_list_from_a_backup_revokes_nobody_who_was_allowed_since`.
+
+**In 0.5.0** [only `revoke` travels](../../only-revoke-travels.md), so an edit and a copy need not be told apart. The test has both.

@@ -9,3 +9,5 @@
 **Fix.** Once network time is known, a revocation of this run that is stamped before the run began is stamped again.
 
 **Test.** `ClientRecord.ARevocationFromASlowClock…`, which first asserts what happens without the correction.
+
+**In 0.5.0** [no clock orders revocations](../../only-revoke-travels.md), and that correction is gone.

@@ -11,3 +11,5 @@
 **Left.** 0.4.0 kept no such record, so its lifts can still be dropped. Repeat the `allow`.
 
 **Test.** `test_later_keys_undo_no_allow_of_a_restored_host`, which failed without the fix.
+
+**In 0.5.0** [only `revoke` travels](../../only-revoke-travels.md). A lift stays on its host, and later keys drop none. Those that 0.4.0 stored count as the host's own: `ClientRecordTest.LaterKeysUndoAThiefsLiftAndNoneOfRelease040`.

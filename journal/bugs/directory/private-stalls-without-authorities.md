@@ -19,3 +19,6 @@ A seat that has the announced ring does not count on the derived one, so a host 
 - A lender could count its lease from when it last saw its own control socket in place. But a successor on trial can already drop it from the descriptor, and confirm another host's revocation.
 
 **Test.** `test_a_private_service_outlasts_its_standby_with_every_authority_dead` and `Lookup.UnsureSeatsCanMakeAQuorumOnlyWhileNoRingIsAnnounced`. Expected to fail: `test_a_private_host_serves_during_a_replacement_though_its_arc_has_no_quorum`.
+
+**In 0.5.0** the second cure is built, with its hole closed: a successor confirms nothing while it may still fail, and [tells the lender its clients](../../only-revoke-travels.md#a-replaced-process) afterwards. The test above passes.
+With a silent sibling the host still stalls, and there is no new idea for that: `test_a_private_host_outlasts_its_standby_though_its_arc_has_no_quorum`. Once a lookup for its lease has failed, it says so, is not `reachable`, and goes on looking. Before a visitor has asked for a lease it does not know.

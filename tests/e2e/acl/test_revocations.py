@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import subprocess
 import time
@@ -284,16 +285,90 @@ def restore_list_from_before_bob(lab, site, client, pair, prefix=b""):
     return service_of(first).get("clients")
 
 
-def test_a_list_from_a_backup_revokes_nobody_who_was_allowed_since(lab, site, client, pair):
-    assert restore_list_from_before_bob(lab, site, client, pair) == ["bob"]
-    assert "lacks 1 of its clients" in pair[1].log.read_text()
+def asks_for_a_decision(text, client):
+    return f"service revoke default {client}" in text and "service allow default" in text
 
 
-@known_issue
-def test_a_backup_of_an_edited_list_revokes_nobody(lab, site, client, pair):
-    left = restore_list_from_before_bob(lab, site, client, pair, prefix=b"# ")
-    with promised():
-        assert left == ["bob"]
+@pytest.mark.parametrize("prefix", [b"", b"# "], ids=["as written", "edited"])
+def test_a_list_from_a_backup_revokes_nobody_who_was_allowed_since(lab, site, client, pair, prefix):
+    assert restore_list_from_before_bob(lab, site, client, pair, prefix) == ["bob"]
+    assert asks_for_a_decision(pair[1].status()["trouble"], "bob")
+    assert visit(client, site.address).by == "a"
+
+
+@pytest.mark.parametrize("verb", ["revoke", "allow"])
+def test_a_deleted_line_shuts_out_on_one_host_and_asks_for_a_command(lab, site, client, verb):
+    key, first = key_of(site, client.state), site.start("a", "--private")
+    assert first.address
+    second = site.start("b", "--private", "--standby")
+    eventually(lambda: second.status().get("healthy"))
+    pair = first, second
+    for host in pair:
+        change(host, "allow", "alice", key)
+    stream = lab.enter_context(client.connect(site.address, 80))
+    (second.state / "keys/default.clients").write_text("# Nobody\n")
+    for _ in range(2):
+        assert asks_for_a_decision(run("reload", "--state", second.state, status=1).stderr, "alice")
+    second.kill()
+    second.start()
+    eventually(lambda: service_of(second)["standing_by"])
+    status = second.status()
+    assert not status["healthy"] and asks_for_a_decision(status["trouble"], "alice")
+    assert "clients" not in service_of(second)
+    stream.sendall(b"GET / HTTP/1.0\r\n\r\n")
+    assert stream.recv(1)
+
+    change(second, verb, "alice", *[key] * (verb == "allow"))
+    run("reload", "--state", second.state)
+    eventually(lambda: second.status()["healthy"])
+    left = ["alice"] if verb == "allow" else None
+    assert [service_of(host).get("clients") for host in pair] == [left, left]
+
+
+def test_an_allow_asks_for_revocations_first_and_says_if_it_could_not(lab, site, client):
+    key, valve = key_of(site, client.state), Valve(lab)
+    first = site.start("a", "--private")
+    assert first.address
+    second = site.start("b", "--private", *valve.flags)
+    eventually(lambda: service_of(second)["standing_by"])
+    for host in first, second:
+        change(host, "allow", "alice", key)
+
+    with ThreadPoolExecutor() as pool:
+        valve.hold()
+        revoking = pool.submit(change, first, "revoke", "alice", status=None)
+        eventually(lambda: "clients" not in service_of(first))
+        allowing = pool.submit(change, second, "allow", "alice", key)
+        time.sleep(0.5)
+        valve.release()
+        revoking.result()
+        assert "could not ask" not in allowing.result().stdout
+    # Once this is confirmed, the second host has all the first's revocations.
+    stranger = key_of(site, lab.folder("stranger"))
+    eventually(lambda: change(first, "revoke", stranger, status=None).returncode == 0)
+    assert service_of(second)["clients"] == ["alice"] and "clients" not in service_of(first)
+
+    away = service_of(first)["instance"][:8]
+    first.kill()
+    answer = json.loads(change(second, "allow", "alice", key, "--json").stdout)
+    assert [each[:8] for each in answer["unasked"]] == [away]
+    assert "could not ask" in answer["warning"]
+
+
+def test_a_revoke_overtakes_an_allow_that_is_still_asking(lab, site, client):
+    key, valve = key_of(site, client.state), Valve(lab)
+    assert site.start("a", "--private").address
+    host = site.start("b", "--private", *valve.flags)
+    eventually(lambda: service_of(host)["standing_by"])
+    valve.hold()
+    allowing, revoking = Control(host), Control(host)
+    allowing.send(command="allow", name="default", client="alice", key=key)
+    host.status()
+    revoking.send(command="revoke", name="default", client="alice")
+    host.status()
+    valve.release()
+    assert "revoked meanwhile" in allowing.answer()["message"]
+    assert revoking.answer()["revoked"] == "alice" and "clients" not in service_of(host)
 
 
 def restore_second_with(lab, site, pair, edit):
@@ -319,23 +394,18 @@ def delete_alice(file):
     file.write_text("".join(it for it in lines if not it.startswith(("CHECKSUM", "alice"))))
 
 
-def test_a_line_deleted_before_a_restored_hosts_first_start_revokes(lab, site, pair):
-    assert restore_second_with(lab, site, pair, delete_alice) == ["bob"]
+def test_a_line_deleted_before_a_restored_hosts_first_start_asks_for_a_command(lab, site, pair):
+    first, second = pair
+    assert restore_second_with(lab, site, pair, delete_alice) == ["alice", "bob"]
+    key = re.search(r"'service revoke default (\w+)'", second.status()["trouble"])[1]
+    change(second, "revoke", key)
+    assert service_of(first)["clients"] == ["bob"]
+    assert "revoke" not in second.status()["trouble"]
 
 
 def test_a_host_restored_without_its_list_revokes_nobody(lab, site, pair):
     assert restore_second_with(lab, site, pair, os.unlink) == ["alice", "bob"]
-
-
-@known_issue
-def test_a_line_deleted_before_the_first_start_after_an_upgrade_revokes(lab, site, pair):
-    def as_release_040_left_it(file):
-        file.with_suffix(".hosts").unlink()
-        delete_alice(file)
-
-    left = restore_second_with(lab, site, pair, as_release_040_left_it)
-    with promised():
-        assert left == ["bob"]
+    assert "revoke" not in pair[1].status()["trouble"]
 
 
 def test_a_host_restored_from_its_keys_still_waits_for_its_standby(site, client, pair):
@@ -453,25 +523,50 @@ def test_revoke_holds_for_a_public_process_that_paused_as_it_was_replaced(lab, s
     assert not passed_after_revoke(lab, site, client, was_private=False)
 
 
-@known_issue
-def test_a_private_host_serves_during_a_replacement_though_its_arc_has_no_quorum(lab):
+def without_quorum(lab, has_standby):
+    """A private service that has just served a session, though only three of its seats are up."""
     network = lab.network(relays=24)
-    site, client, valve = Replicas(lab, network), lab.client(network), Valve(lab)
-    old = site.start("a", "--private")
-    assert old.address
-    change(old, "allow", "alice", key_of(site, client.state))
+    site, client = Replicas(lab, network), lab.client(network)
+    hosts = [site.start("a", "--private")]
+    assert hosts[0].address
+    change(hosts[0], "allow", "alice", key_of(site, client.state))
+    if has_standby:
+        hosts.append(site.start("b", "--private", "--standby"))
+        eventually(lambda: len(service_of(hosts[0])["instances"]) == 2)
     seats = eventually(lambda: client.ask("fetch", site.address).get("directories"))
     network.kill(*map(network.node, seats[3:]))
     eventually(lambda: visit(client, site.address, "regular").by)
-    valve.hold()
-    has_borrowed(site.replace(old, "b", "--private", *valve.flags), old)
-    # Until the lease that came with the loan has run out.
-    time.sleep(7)
-    answer = b""
+    return site, client, *hosts
+
+
+def answer_to(client, site):
     with suppress(OSError, SocksError), client.connect(site.address, 80, "regular") as stream:
         stream.settimeout(3)
         stream.sendall(b"GET / HTTP/1.0\r\n\r\n")
-        answer = stream.recv(1)
+        return stream.recv(1)
+    return b""
+
+
+def test_a_private_host_serves_during_a_replacement_though_its_arc_has_no_quorum(lab):
+    site, client, old = without_quorum(lab, has_standby=False)
+    valve = Valve(lab)
+    valve.hold()
+    has_borrowed(site.replace(old, "b", "--private", *valve.flags), old)
+    # Longer than a lease.
+    time.sleep(7)
+    assert answer_to(client, site)
+
+
+@known_issue
+def test_a_private_host_outlasts_its_standby_though_its_arc_has_no_quorum(lab):
+    site, client, host, standby = without_quorum(lab, has_standby=True)
+    standby.kill()
+    # Longer than a lease.
+    time.sleep(7)
+    answer = answer_to(client, site)
+    if not answer:
+        eventually(lambda: "passes no byte" in service_of(host).get("trouble", ""))
+        assert not service_of(host)["reachable"]
     with promised():
         assert answer
 
@@ -498,7 +593,8 @@ def test_an_edit_that_awaits_its_reload_outlasts_an_allow(lab, site, client, pai
     (first.state / "keys/default.clients").write_text(f'carol = "{carol}"\n')
     change(first, "allow", "bob", key_of(site, lab.folder("bob")))
     eventually(lambda: service_of(first)["clients"] == ["bob", "carol"])
-    eventually(lambda: not service_of(second).get("clients"), "alice to be revoked everywhere")
+    assert asks_for_a_decision(first.status()["trouble"], "alice")
+    assert service_of(second)["clients"] == ["alice"]
 
 
 def test_another_hosts_revocation_replaces_no_edit_that_kept_its_checksum(lab, site, pair):
@@ -517,7 +613,9 @@ def test_another_hosts_revocation_replaces_no_edit_that_kept_its_checksum(lab, s
     file.write_text("".join(rest))
     first.start()
     eventually(lambda: first.status().get("services"))
-    eventually(lambda: [service_of(host)["clients"] for host in pair] == [["carol"]] * 2)
+    eventually(lambda: service_of(first)["clients"] == ["carol"])
+    assert asks_for_a_decision(first.status()["trouble"], "alice")
+    assert service_of(second)["clients"] == ["alice", "carol"]
 
 
 def test_an_old_record_does_not_make_the_setting_lift_a_revocation(site, client, pair):

@@ -1,8 +1,9 @@
 #include "acl/client_record.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "acl/stored_decisions.h"
+#include "crypto/client_key_text.h"
 #include "directory/any_key.h"
 #include "wire/codec.h"
 
@@ -17,138 +18,234 @@ ClientRecord naming(const ClientKeys& named) {
   ClientRecord record;
   record.set_mode(ClientKeys());
   record.set_generation({}, kNow);
-  record.follow({}, named, kNow);
+  record.follow({}, named_by_key(named));
   return record;
 }
 
-ClientRecord restarted(ByteSpan stored) {
+ClientRecord restarted(ByteSpan stored, const Revocations::List& copied = {}) {
   ClientRecord record;
   record.set_mode(ClientKeys());
-  record.restore(parse_decisions(stored).value(), {});
+  record.restore(parse_decisions(stored).value(), copied);
   return record;
 }
 
-TEST(ClientRecord, LaterKeysDropAThiefsRevocationsAndKeepItsOwn) {
-  ClientRecord own = naming({kAlice, kBob});
-  own.revoke("bob", kBob, kNow);
-  own.merge({Revocations().next_word(kAlice, true, UINT32_MAX)});
-  own.allow("alice", kAlice, kNow);
-  EXPECT_EQ(own.admitted(), ClientKeys());
+// All that a host of 0.4.1 says of a client: odd to revoke it, and even to allow it.
+Revocations::List common_word(const DhPublic& key, std::uint32_t stamp) {
+  wire::Revocation word{.stamp = stamp};
+  std::copy_n(hash("revoked client", {key.bytes}).bytes.begin(), 8, word.client.begin());
+  return {word};
+}
 
+void tell(ClientRecord& hearer, const ClientRecord& other) {
+  hearer.merge(other.revocations().all());
+}
+
+class ClientRecordTest : public testing::Test {
+ protected:
+  void revoke(ClientRecord& record, const DhPublic& key, WallTime now = kNow) {
+    record.revoke({"name", key}, now, random_);
+  }
+
+ private:
+  Random random_{1};
+};
+
+TEST_F(ClientRecordTest, AnAllowLiftsTheRevocationsThatItsHostHasSeenWhateverTheClocksSay) {
+  for (const auto error : {-1000h, 0h, 1000h}) {
+    ClientRecord own = naming({kAlice});
+    ClientRecord other = naming({kAlice});
+    revoke(other, kAlice, kNow + error);
+    tell(own, other);
+    own.allow(kAlice);
+    tell(other, own);
+    tell(own, other);
+    EXPECT_EQ(own.admitted(), ClientKeys{kAlice}) << error.count();
+    EXPECT_EQ(other.admitted(), ClientKeys()) << error.count();
+  }
+}
+
+TEST_F(ClientRecordTest, NoClockOrCountLetsAnAllowLiftOneThatItsHostHasNotSeen) {
+  for (const auto error : {-1000h, 0h, 1000h}) {
+    ClientRecord own = naming({kAlice});
+    ClientRecord other = naming({kAlice});
+    revoke(other, kAlice, kNow + error);
+    for (int round = 0; round < 3; ++round) {
+      revoke(own, kAlice);
+      own.allow(kAlice);
+    }
+    ASSERT_EQ(own.admitted(), ClientKeys{kAlice});
+    tell(own, other);
+    EXPECT_EQ(own.admitted(), ClientKeys()) << error.count();
+  }
+}
+
+TEST_F(ClientRecordTest, NoOtherHostLetsARevokedClientInAtOneThatWasAway) {
+  ClientRecord other = naming({kAlice});
+  revoke(other, kAlice);
+  other.allow(kAlice);
+  Revocations::List forged = other.revocations().all();
+  for (wire::Revocation& one : forged) ++one.stamp;
+  for (const Revocations::List& heard : {other.revocations().all(), forged}) {
+    ClientRecord away = naming({kAlice});
+    away.merge(heard);
+    EXPECT_EQ(away.admitted(), ClientKeys());
+  }
+}
+
+TEST_F(ClientRecordTest, AKeyThatLeavesTheListsIsMissingUntilItReturnsOrIsRevoked) {
+  ClientRecord own = naming({});
+  own.follow({kBob}, {{"alice", kAlice}});
+  own.follow({}, {});
   own = restarted(stored_form(own.decisions()));
-  own.set_generation({.number = 1}, kNow);
   EXPECT_EQ(own.admitted(), ClientKeys());
-  EXPECT_TRUE(own.revocations().has(kBob));
-  own.allow("alice", kAlice, kNow);
+  EXPECT_TRUE(own.revocations().all().empty());
+  EXPECT_EQ(own.missing(), (NamedClients{{"alice", kAlice}, {format_client_key(kBob), kBob}}));
+
+  own.follow({kBob}, {});
+  EXPECT_EQ(own.admitted(), ClientKeys{kBob});
+  EXPECT_EQ(own.missing(), (NamedClients{{"alice", kAlice}}));
+  ClientRecord other = naming({});
+  revoke(other, kAlice);
+  tell(own, other);
+  EXPECT_TRUE(own.missing().empty());
+}
+
+TEST_F(ClientRecordTest, AMissingKeyWhoseNameIsAnothersGoesByItself) {
+  ClientRecord own = naming({});
+  own.follow({}, {{"alice", kAlice}});
+  own.follow({}, {{"alice", kBob}});
+  EXPECT_EQ(own.missing(), named_by_key({kAlice}));
+}
+
+TEST_F(ClientRecordTest, NoFileLiftsARevocation) {
+  ClientRecord own = naming({});
+  revoke(own, kAlice);
+  own.follow({kAlice}, named_by_key({kAlice}));
+  EXPECT_EQ(own.admitted(), ClientKeys());
+}
+
+TEST_F(ClientRecordTest, ABackupWithAnUnappliedDeletionUndoesNoLaterAllow) {
+  ClientRecord first = naming({kAlice, kBob});
+  ClientRecord restored;
+  restored.restore(StoredHosts{.named = first.admitted()});
+  restored.follow({}, named_by_key({kAlice}));
+  tell(first, restored);
+  EXPECT_EQ(first.admitted(), (ClientKeys{kAlice, kBob}));
+  EXPECT_EQ(restored.missing(), named_by_key({kBob}));
+}
+
+TEST_F(ClientRecordTest, AnAllowLiftsWhatOnlyItsHostsEarlierRunsHavePublished) {
+  ClientRecord earlier = naming({});
+  for (const DhPublic& key : {kAlice, kBob}) revoke(earlier, key);
+  ClientRecord own = naming({kAlice, kBob});
+  own.allow(kAlice);
+  own.merge_earlier(earlier.revocations().all());
   EXPECT_EQ(own.admitted(), ClientKeys{kAlice});
 }
 
-TEST(ClientRecord, LaterKeysKeepASiblingsRevocationUntilAnOlderFileIsRestored) {
-  ClientRecord own = naming({kBob});
-  own.merge({Revocations().next_word(kAlice, true, 1000)});
-  own.set_generation({.number = 1}, kNow);
-  const Revocations::List words = own.revocations().all();
-  ClientRecord from_backup = naming({kAlice, kBob});
-  from_backup.merge({Revocations().next_word(kAlice, false, 500)});
-  from_backup.merge(words);
-  EXPECT_EQ(from_backup.admitted(), ClientKeys{kBob});
-
-  for (const bool is_restored : {false, true}) {
-    ClientRecord next;
-    next.restore(own.decisions(), {});
-    next.drop_doubted_except(is_restored ? Revocations::List() : words);
-    next.merge(words, ClientRecord::Source::kEarlierRun);
-    EXPECT_NE(next.revocations().has(kAlice), is_restored);
-  }
+TEST_F(ClientRecordTest, AReplacedProcessAdmitsNobodyWhomItsSuccessorHasRefused) {
+  ClientRecord own = naming({kAlice, kBob});
+  own.narrow({kBob});
+  own.narrow({kAlice, kBob});
+  EXPECT_EQ(own.admitted(), ClientKeys{kBob});
 }
 
-TEST(ClientRecord, NoOtherHostLetsARevokedClientOfTheSettingBackIn) {
-  ClientRecord own = naming({});
-  own.follow({kAlice}, {}, kNow);
-  ClientRecord other = naming({kAlice});
-  other.revoke("alice", kAlice, kNow);
-  own.merge(other.revocations().all());
-  other.allow("alice", kAlice, kNow);
-  own.merge(other.revocations().all());
+TEST_F(ClientRecordTest, ItHeedsRelease041AndIsHeededByIt) {
+  ClientRecord own = naming({kAlice});
+  own.merge(common_word(kAlice, 2'000'000'001));
+  own.merge(common_word(kAlice, 2'000'000'002));
+  EXPECT_EQ(own.admitted(), ClientKeys());
+  own.allow(kAlice);
+  EXPECT_EQ(own.admitted(), ClientKeys{kAlice});
+  revoke(own, kAlice);
+  EXPECT_EQ(own.revocations().all().front(), common_word(kAlice, 2'000'000'003).front());
+}
+
+TEST_F(ClientRecordTest, LaterKeysKeepEveryRevocationAndEndAThiefsStamps) {
+  ClientRecord own = naming({kAlice, kBob});
+  revoke(own, kBob);
+  own.merge(common_word(kAlice, UINT32_MAX));
+  own = restarted(stored_form(own.decisions()));
+  own.set_generation({.number = 1}, kNow);
+  EXPECT_TRUE(own.is_revoked(kAlice) && own.is_revoked(kBob));
+  own.allow(kAlice);
+  EXPECT_EQ(own.admitted(), ClientKeys{kAlice});
+  own.merge(common_word(kAlice, 1'800'000'001));
   EXPECT_EQ(own.admitted(), ClientKeys());
 }
 
-TEST(ClientRecord, AnAllowLiftsOnlyARevocationThatCameBeforeIt) {
-  using enum ClientRecord::Source;
-  for (const auto& [source, later_by, lifted] :
-       {std::tuple(kAnyHost, -14s, true), std::tuple(kAnyHost, -2s, false),
-        std::tuple(kFirstLook, 0s, true), std::tuple(kFirstLook, 2s, false),
-        std::tuple(kEarlierRun, 60s, true)}) {
-    ClientRecord other = naming({kAlice});
-    other.revoke("alice", kAlice, kNow + later_by);
-    ClientRecord own = naming({kAlice});
-    own.allow("alice", kAlice, kNow);
-    own.merge(other.revocations().all(), source);
-    EXPECT_EQ(own.admitted() == ClientKeys{kAlice}, lifted) << later_by.count();
+TEST_F(ClientRecordTest, LaterKeysUndoAThiefsLiftAndNoneOfRelease040) {
+  ClientRecord own = restarted(wire::encode(ClientKeys()), common_word(kAlice, 1002));
+  own.set_generation({}, kNow);
+  own.follow({kAlice, kBob}, {});
+  own.merge(common_word(kBob, 1002));
+  own.set_generation({.number = 1}, kNow);
+  own.merge(common_word(kAlice, 1001));
+  own.follow({kAlice, kBob}, {});
+  EXPECT_EQ(own.admitted(), ClientKeys{kAlice});
+}
+
+TEST_F(ClientRecordTest, LaterKeysKeepASiblingsRevocationUntilAnOlderFileIsRestored) {
+  ClientRecord sibling = naming({});
+  revoke(sibling, kAlice);
+  ClientRecord own = naming({});
+  revoke(own, kBob);
+  tell(own, sibling);
+  own.set_generation({.number = 1}, kNow);
+  const Revocations::List all = own.revocations().all();
+
+  for (const bool is_restored : {false, true}) {
+    ClientRecord next = restarted(stored_form(own.decisions()));
+    next.drop_doubted_except(is_restored ? Revocations::List() : all);
+    next.merge_earlier(all);
+    EXPECT_NE(next.is_revoked(kAlice), is_restored);
+    EXPECT_TRUE(next.is_revoked(kBob));
+    tell(next, sibling);
+    EXPECT_TRUE(next.is_revoked(kAlice));
   }
 }
 
-TEST(ClientRecord, AHostThatHasJustStartedRevokesLaterThanAnotherAllowed) {
-  for (const auto error : {0s, -3600s, 3600s}) {
-    ClientRecord started = naming({kAlice});
-    started.revoke("alice", kAlice, time_of_word(kNow - 10s, kNow + error));
-    ClientRecord other = naming({kAlice});
-    other.allow("alice", kAlice, time_of_word(kNow, kNow + error));
-    other.merge(started.revocations().all());
-    EXPECT_EQ(other.admitted(), ClientKeys()) << error.count();
-  }
-  EXPECT_EQ(time_of_word(kNow - 9s, kNow), kNow);
-}
-
-TEST(ClientRecord, ARevocationFromASlowClockOutranksAnEarlierAllowOnceTheTimeIsKnown) {
-  ClientRecord other = naming({kAlice});
-  other.allow("alice", kAlice, kNow - 30s);
-  ClientRecord slow = naming({kAlice});
-  slow.follow({}, {}, kNow - 3min);
-  other.merge(slow.revocations().all());
-  slow.merge(other.revocations().all());
-  ASSERT_EQ(other.admitted(), ClientKeys{kAlice});
-  slow.correct_start(kNow);
-  other.merge(slow.revocations().all());
-  EXPECT_EQ(other.admitted(), ClientKeys());
-}
-
-// A known issue: the promise is expected to fail.
-TEST(ClientRecord, AKeyThatIsNewInTheSettingAtAStartCanStayRevoked) {
-  ClientRecord record = naming({});
-  record.follow({kAlice}, {}, kNow);
-  record.doubt_new_grants();
-  record.merge({Revocations().next_word(kAlice, true, 1000)});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(record.admitted(), ClientKeys{kAlice}), "admitted");
-}
-
-TEST(ClientRecord, TheSettingThatRelease040StoredStillCounts) {
+TEST_F(ClientRecordTest, TheSettingThatRelease040StoredStillCounts) {
   ClientRecord record = restarted(wire::encode(ClientKeys{kAlice, kBob}));
-  record.follow({kAlice}, {}, kNow);
-  EXPECT_TRUE(record.revocations().has(kBob));
+  record.follow({kAlice}, {});
+  EXPECT_EQ(record.missing(), named_by_key({kBob}));
   EXPECT_EQ(record.admitted(), ClientKeys{kAlice});
 
   record = restarted(wire::encode(*any_key()));
-  record.follow({}, {}, kNow);
-  EXPECT_TRUE(record.revocations().all().empty());
+  record.follow({}, {});
+  EXPECT_TRUE(record.missing().empty());
 }
 
-// A known issue: the promise is expected to fail.
-TEST(ClientRecord, ABackupWithAnUnappliedDeletionCanUndoALaterAllow) {
-  ClientRecord first = naming({kAlice, kBob});
-  const StoredHosts backup{.named = first.decisions().named};
-  first.follow({}, {kAlice}, kNow);
-  first.allow("bob", kBob, kNow + 1h);
-  first.settle_grants();
+// Written by 0.4.1. Its setting has keys 1 and 2, and its list keys 3 and 4. Another host has
+// revoked 1 and allowed it again. This one has revoked 3 and allowed it again, and has then begun
+// to revoke 5, as "eve". It has met host 7.
+constexpr std::string_view kOfRelease041 =
+    "ffffff02010201000000000000000000000000000000000000000000000000000000000000000200000000000000"
+    "00000000000000000000000000000000000000000000000001020300000000000000000000000000000000000000"
+    "00000000000000000000000004000000000000000000000000000000000000000000000000000000000000000101"
+    "00000000000000000000000000000000000000000000000000000000000000010300000000000000000000000000"
+    "0000000000000000000000000000000000006b49d20003af4ef3a73ba2871f6b49d2022371768a8023c38c6b49d2"
+    "02618b36763bf6dbb16b49d201022371768a8023c38c6b49d202618b36763bf6dbb16b49d2010100000000000000"
+    "00000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000"
+    "00000001000000070001036576650500000000000000000000000000000000000000000000000000000000000000"
+    "961ce5107d44652ebcc0eedb9dc79d2a80f3f1972c93a2238c359b047f806b2e";
 
-  ClientRecord restored;
-  restored.restore(backup);
-  restored.follow({}, {kAlice}, kNow + 2h);
-  first.merge(restored.revocations().all());
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(first.revocations().has(kBob)), "kBob");
+TEST_F(ClientRecordTest, WhatRelease041StoredOpensWhole) {
+  Bytes stored(kOfRelease041.size() / 2);
+  ASSERT_TRUE(from_hex(kOfRelease041, stored));
+  ClientRecord record = restarted(stored);
+  record.follow({kAlice, kBob}, {{"carol", {{3}}}, {"eve", {{5}}}});
+  EXPECT_EQ(record.admitted(), (ClientKeys{kBob, {{3}}}));
+  EXPECT_EQ(record.missing(), named_by_key({{{4}}}));
+  EXPECT_EQ(record.former_key("eve"), DhPublic{{5}});
+  EXPECT_EQ(record.hosts(), Hosts{7});
+  record.set_generation({.number = 1}, kNow);
+  record.drop_doubted_except({});
+  EXPECT_TRUE(record.is_revoked({{5}}));
+  EXPECT_FALSE(record.is_revoked({{3}}));
 }
 
-TEST(ClientRecord, AnyDamageToItsFileIsNoticed) {
+TEST_F(ClientRecordTest, AnyDamageToItsFileIsNoticed) {
   const Bytes whole = stored_form(naming({kAlice}).decisions());
   for (std::size_t at = 0; at < whole.size(); ++at) {
     Bytes damaged = whole;

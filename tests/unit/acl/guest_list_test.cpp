@@ -4,7 +4,7 @@
 
 #include <fstream>
 
-#include "acl/guests.h"
+#include "acl/allow_list.h"
 #include "base/error.h"
 #include "crypto/client_key_text.h"
 #include "support/manual_scheduler.h"
@@ -59,7 +59,7 @@ TEST_F(GuestListFile, WhatTheFirstReleaseWroteStillOpens) {
 
 TEST_F(GuestListFile, OneThatCannotBeWrittenIsNoTroubleOnceItAgrees) {
   ManualScheduler scheduler;
-  Guests kept(scheduler, file);
+  AllowList kept(scheduler, file);
   replace_file(file, stored_form(guests));
   kept.adopt({guests});
   // No draft can take this name.
@@ -85,7 +85,7 @@ TEST_F(GuestListFile, NeitherARepeatedWriteNorTheLastOneReplacesAnEdit) {
   const std::string edit = "# Nobody\n";
   ManualScheduler scheduler;
   {
-    Guests kept(scheduler, file);
+    AllowList kept(scheduler, file);
     replace_file(file, stored_form(guests));
     kept.adopt({guests});
     make_private_folder(obstacle / "in the way");

@@ -4,7 +4,9 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
-#include "acl/client_keeper.h"
+#include "acl/acl_store.h"
+#include "acl/stored_decisions.h"
+#include "crypto/client_key_text.h"
 #include "directory/any_key.h"
 #include "replica/membership.h"
 #include "support/manual_scheduler.h"
@@ -15,7 +17,7 @@ namespace lh {
 namespace {
 
 constexpr std::uint32_t kHosts = 3;
-// The first ones go by name, and the rest by the `clients` setting.
+// The first ones go only by name, and the rest by the `clients` setting too.
 constexpr std::uint8_t kNamed = 2;
 constexpr std::uint8_t kClients = 4;
 constexpr int kActions = 60;
@@ -23,28 +25,33 @@ constexpr int kActions = 60;
 DhPublic key_of(std::uint8_t client) { return {{9, client}}; }
 std::string name_of(std::uint8_t client) { return fmt::format("client{}", client); }
 
-// The last word for a client stands. Until another host has confirmed a revocation, it may or may
-// not have heard of it.
+// One client on one host. No clock comes into it, and no other host's `allow` or lists.
 struct Model {
   enum Standing : std::uint8_t { kOut, kIn, kEither };
 
-  void allow(std::uint32_t host) {
-    at.at(host) = kIn;
-    once_in_touch.at(host) = kIn;
-    // One that has missed the revocation may never hear of it now.
-    for (std::uint32_t other = 0; other < kHosts; ++other) {
-      if (at.at(other) == kEither) once_in_touch.at(other) = kEither;
-    }
+  // If a revocation is still on its way, this may or may not have lifted it.
+  void allow() { *this = {true, has_heard ? kIn : kEither, has_heard}; }
+  void revoke(bool here) { *this = {is_listed, kOut, here && has_heard, false, here}; }
+  void hear() { has_heard = is_sure = true; }
+  void lose_line() {
+    is_missing = is_listed && standing == kIn;
+    is_listed = false;
   }
-  void revoke(std::uint32_t host) {
-    std::ranges::replace(at, kIn, kEither);
-    at.at(host) = kOut;
-    once_in_touch.fill(kOut);
+  void gain_line() {
+    is_listed = true;
+    is_missing = false;
   }
-  void confirm() { at.fill(kOut); }
+  Standing expected() const {
+    return !is_listed ? kOut : standing == kOut && !is_sure ? kEither : standing;
+  }
 
-  std::array<Standing, kHosts> at{};
-  std::array<Standing, kHosts> once_in_touch{};
+  bool is_listed = false;
+  Standing standing = kIn;
+  // Of every revocation.
+  bool has_heard = true;
+  bool is_missing = false;
+  // It has one that it has not lifted.
+  bool is_sure = false;
 };
 
 class Sequence {
@@ -53,27 +60,24 @@ class Sequence {
     for (std::uint32_t number = 0; number < kHosts; ++number) {
       Machine& machine = machines_.at(number);
       machine.number = number;
-      machine.skew = std::chrono::seconds(dice_.below(3));
       make_private_folder(machine.state / "keys");
       machine.process = start(machine, false);
       calm();
     }
     for (int action = 0; action < kActions && wrong_.empty(); ++action) {
-      // Words that hosts give out of touch are ordered by their clocks.
-      if (!in_touch_ || dice_.below(2) == 0) clock_.advance(dice_.below(8) == 0 ? 11min : 1min);
+      if (dice_.below(4) == 0) clock_.advance(dice_.below(8) == 0 ? 11min : 1min);
       act(machines_.at(dice_.below(kHosts)));
       for (auto turns = dice_.below(8); turns > 0; --turns)
         work(machines_.at(dice_.below(kHosts)), true);
-      in_touch_ = dice_.below(2) == 0 && std::ranges::all_of(machines_, &Machine::is_up);
-      if (in_touch_) calm();
-      check(in_touch_ ? &Model::once_in_touch : &Model::at);
+      if (dice_.below(2) == 0 && std::ranges::all_of(machines_, &Machine::is_up)) calm();
+      check();
     }
     for (Machine& machine : machines_) {
       machine.cut_off = false;
       if (!machine.process) machine.process = start(machine, false);
     }
     calm();
-    check(&Model::once_in_touch);
+    check();
     check_one_list();
   }
 
@@ -82,12 +86,11 @@ class Sequence {
 
  private:
   struct Process {
-    std::optional<ClientKeeper> keeper;
+    std::optional<AclStore> store;
     std::optional<Membership> membership;
   };
   struct Machine {
     std::uint32_t number = 0;
-    std::chrono::seconds skew{};
     TempFolder state;
     ClientKeys setting;
     bool cut_off = false;
@@ -103,6 +106,7 @@ class Sequence {
 
   StoredService read(const Machine& machine, const Readers& clients) const {
     return {.config = {.name = "s", .clients = clients, .shared = true},
+            .configured = true,
             .identity = identity_,
             .named = load_guests(machine.file(".clients")),
             .revoked = load_revocations(machine.file(".revoked")),
@@ -111,14 +115,13 @@ class Sequence {
 
   std::unique_ptr<Process> start(const Machine& machine, bool on_trial) {
     auto process = std::make_unique<Process>();
-    ClientKeeper& keeper =
-        process->keeper.emplace(clock_, machine.state.path(), "s",
-                                [this, &machine] { return clock_.wall() + machine.skew; });
+    AclStore& acl = process->store.emplace(clock_, dice_, machine.state.path(), "s");
     StoredService found = read(machine, machine.setting);
-    keeper.configure(found, on_trial);
+    acl.configure(found, on_trial);
     Membership& membership = process->membership.emplace(InstanceId{machine.number, ++runs_},
-                                                         found.config, keeper.record());
-    keeper.on_change = [&membership] { membership.follow_record(); };
+                                                         found.config, acl.record());
+    acl.on_change = [&membership] { membership.follow_record(); };
+    membership.record().note_host(machine.number);
     membership.note_fitness_known();
     membership.set_points({{.token = dice_.draw<wire::IntroToken>()}});
     clock_.advance(0s);
@@ -127,7 +130,7 @@ class Sequence {
 
   void reload(const Machine& machine, const Readers& clients) {
     StoredService found = read(machine, clients);
-    machine.process->keeper->configure(found, false);
+    machine.process->store->configure(found, false);
     machine.process->membership->configure(found.config);
     clock_.advance(0s);
   }
@@ -143,7 +146,7 @@ class Sequence {
     store(*machine.process);
     if (fails) return;
     machine.process = std::move(next);
-    machine.process->keeper->take_place();
+    machine.process->store->take_place();
     clock_.advance(0s);
   }
 
@@ -155,25 +158,28 @@ class Sequence {
       // An editor must take out the checksum, which is the first line.
       replace_file(machine.file(".clients"),
                    bytes_of("# " + std::string(text_of(stored_form(named)))));
-      model_.at(client).revoke(machine.number);
+      model_.at(client).at(machine.number).lose_line();
     } else if (client >= kNamed) {
       tell(machine, "gains a line for " + name_of(client));
       machine.setting.push_back(key_of(client));
-      model_.at(client).allow(machine.number);
+      model_.at(client).at(machine.number).gain_line();
     }
   }
 
   void revoke(Machine& machine, std::uint8_t client) {
-    if (!machine.process->keeper->guests().allowed().contains(name_of(client))) return;
+    const Model& here = model_.at(client).at(machine.number);
+    const bool has_name = machine.process->store->list().allowed().contains(name_of(client)) ||
+                          (here.is_missing && client < kNamed);
     tell(machine, "revokes " + name_of(client));
-    machine.process->keeper->revoke(name_of(client), expect_success_);
+    machine.process->store->revoke(has_name ? name_of(client) : format_client_key(key_of(client)),
+                                   expect_success_);
     clock_.advance(0s);
-    model_.at(client).revoke(machine.number);
+    for (Model& model : model_.at(client)) model.revoke(&model == &here);
     for (int turn = 0; turn < 4; ++turn) work(machine, true);
     if (!machine.process->membership->unconfirmed().empty()) return;
     tell(machine, "has that confirmed");
     ++confirmed_;
-    model_.at(client).confirm();
+    for (Model& model : model_.at(client)) model.is_sure = true;
   }
 
   void act(Machine& machine) {
@@ -184,13 +190,14 @@ class Sequence {
       tell(machine, "starts");
       machine.process = start(machine, false);
     } else if (kind < 4) {
-      tell(machine, "allows " + name_of(client % kNamed));
-      machine.process->keeper->allow(name_of(client % kNamed), key_of(client % kNamed),
-                                     expect_success_);
+      tell(machine, "allows " + name_of(client));
+      machine.process->store->allow(
+          {name_of(client), key_of(client)}, [](const DiskDone& go_on) { go_on(std::nullopt); },
+          expect_success_);
       clock_.advance(0s);
-      model_.at(client % kNamed).allow(machine.number);
+      model_.at(client).at(machine.number).allow();
     } else if (kind < 7) {
-      revoke(machine, client % kNamed);
+      revoke(machine, client);
     } else if (kind < 11) {
       edit(machine, client);
       tell(machine, kind < 9 ? "reloads" : "restarts");
@@ -227,7 +234,7 @@ class Sequence {
   }
 
   void store(Process& process) {
-    process.keeper->review();
+    process.store->review();
     clock_.advance(0s);
   }
 
@@ -263,18 +270,21 @@ class Sequence {
     for (int round = 0; round < 8; ++round) {
       for (Machine& machine : machines_) work(machine, false);
     }
+    for (auto& hosts : model_) std::ranges::for_each(hosts, &Model::hear);
   }
 
-  void check(std::array<Model::Standing, kHosts> Model::*expected) {
+  void check() {
     for (const Machine& machine : machines_) {
       for (std::uint8_t client = 0; machine.process && client < kClients && wrong_.empty();
            ++client) {
         const bool admits =
             std::ranges::count(*machine.process->membership->readers(), key_of(client)) > 0;
-        if ((model_.at(client).*expected).at(machine.number) == (admits ? Model::kOut : Model::kIn))
+        const Model& model = model_.at(client).at(machine.number);
+        if (model.expected() == (admits ? Model::kOut : Model::kIn))
           wrong_ = fmt::format("host {} admits {}: {}", machine.number, name_of(client), admits);
         const bool is_listed = std::ranges::count(machine.setting, key_of(client)) > 0;
-        if (is_listed && !admits && !machine.process->keeper->refusal())
+        if ((is_listed || model.is_missing) && !admits &&
+            !machine.process->store->open_question(machine.process->membership->has_other_hosts()))
           wrong_ = fmt::format("host {} refuses {} in silence", machine.number, name_of(client));
       }
     }
@@ -298,16 +308,15 @@ class Sequence {
     if (failure) wrong_ = *failure;
   };
   std::array<Machine, kHosts> machines_;
-  std::array<Model, kClients> model_;
+  std::array<std::array<Model, kHosts>, kClients> model_;
   DescriptorContents descriptor_;
   std::uint32_t runs_ = 0;
-  bool in_touch_ = true;
   int confirmed_ = 0;
   std::string wrong_;
   std::string story_;
 };
 
-TEST(ClientModel, TheLastConfirmedWordForEachClientStands) {
+TEST(ClientModel, OnlyARevokeTravelsAndOnlyAnAllowThatHasHeardItLiftsIt) {
   const std::uint64_t first = setting("LH_FIRST_SEED", 0);
   int confirmed = 0;
   for (std::uint64_t seed = first; seed < first + setting("LH_SCHEDULES", 40); ++seed) {

@@ -122,7 +122,7 @@ class Schedule {
         return host.run->set_fitness(dice_.below(2) == 0 ? Fitness::kWell : Fitness::kUnwell);
       case 2:
         revoked_.push_back(dice_.draw<DhPublic>());
-        return set_revoked(*host.run, revoked_.back(), true, now_);
+        return revoke(*host.run, revoked_.back(), now_);
       case 3:
         if (dice_.below(4) == 0) host.run->set_fitness(Fitness::kLeaving);
         return;
@@ -130,7 +130,7 @@ class Schedule {
         if (dice_.below(2) == 0) host.run.reset();
         return;
       case 5:
-        return reload(*host.run, draw_config(), now_);
+        return reload(*host.run, draw_config());
       case 6:
         host.cut_off = true;
         return;

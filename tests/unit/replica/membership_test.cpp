@@ -170,7 +170,7 @@ TEST_F(MembershipTest, AReloadChangesWhoServes) {
        {std::tuple(&second, kPlain, "S-"), std::tuple(&second, kTakeOver, "-S"),
         std::tuple(&second, kPlain, "-S"), std::tuple(&second, kShared, "-S"),
         std::tuple(&first, kShared, "SS"), std::tuple(&first, kStandby, "-S")}) {
-    reload(*host, config, now);
+    reload(*host, config);
     settle();
     EXPECT_EQ(roles(), expected);
   }
@@ -182,7 +182,7 @@ TEST_F(MembershipTest, ARevocationReachesAllAndNamesThoseThatItHasNot) {
   Membership& second = start(kStandby);
   Membership& away = start(kStandby);
   silent.insert(&away);
-  set_revoked(second, client, true, now);
+  revoke(second, client, now);
   EXPECT_EQ(second.unconfirmed().instances.size(), 2U);
   settle();
   EXPECT_TRUE(first.revocations().has(client));
@@ -193,9 +193,6 @@ TEST_F(MembershipTest, ARevocationReachesAllAndNamesThoseThatItHasNot) {
   watch(away, first);
   while (away.role() != Role::kServing) watch(away, second);
   EXPECT_TRUE(away.revocations().has(client));
-  set_revoked(away, client, false, now - 1h);
-  EXPECT_FALSE(away.merge(descriptor));
-  EXPECT_FALSE(away.revocations().has(client));
 }
 
 TEST_F(MembershipTest, AHostThatIsLongGoneIsUnconfirmedUntilItIsForgotten) {
@@ -204,7 +201,7 @@ TEST_F(MembershipTest, AHostThatIsLongGoneIsUnconfirmedUntilItIsForgotten) {
   silent.insert(&gone);
   watch(first, gone);
   first.drop_expired(now + 1h);
-  set_revoked(first, {{1}}, true, now);
+  revoke(first, {{1}}, now);
   EXPECT_EQ(first.unconfirmed().hosts, std::vector{gone.self().id.host});
   first.forget_silent_hosts();
   EXPECT_TRUE(first.unconfirmed().empty());
@@ -219,7 +216,7 @@ TEST_F(MembershipTest, ARevocationWaitsForASilentCloneAndNotForTheRunThatWasRepl
   silent = {&clone, &old};
   watch(successor, clone);
   watch(successor, old);
-  set_revoked(successor, {{1}}, true, now);
+  revoke(successor, {{1}}, now);
   settle();
   EXPECT_EQ(successor.unconfirmed().instances, std::vector{clone.self().id});
 }
@@ -228,7 +225,7 @@ TEST_F(MembershipTest, AHostConfirmsOnlyOnceItHasToldItsEarlierRuns) {
   Membership& own = start(kShared);
   Membership& other = start(kShared);
   other.owes_news = [] { return true; };
-  set_revoked(own, {{1}}, true, now);
+  revoke(own, {{1}}, now);
   settle();
   EXPECT_EQ(own.unconfirmed().instances, std::vector{other.self().id});
   other.owes_news = [] { return false; };
@@ -244,7 +241,7 @@ TEST_F(MembershipTest, AnEndedLoopIsUnconfirmedOnlyUntilItsHostHasConfirmed) {
   settle();
   silent = {&loop, &other};
   watch(own, loop);
-  set_revoked(own, {{1}}, true, now);
+  revoke(own, {{1}}, now);
   EXPECT_EQ(own.unconfirmed().instances.size(), 2U);
   silent = {&loop};
   settle();
@@ -262,7 +259,8 @@ TEST_F(MembershipTest, AnEndedLoopIsUnconfirmedOnlyUntilItsHostHasConfirmed) {
 TEST_F(MembershipTest, AFullKnockHasTheSizeOfAHello) {
   Membership& host = start(kPlain);
   host.further_loops = [] { return Hosts(kMostLoops - 1, UINT32_MAX); };
-  for (std::uint8_t client = 0; client < 200; ++client) set_revoked(host, {{client}}, true, now);
+  host.note_replaced(UINT32_MAX);
+  for (std::uint8_t client = 0; client < 200; ++client) revoke(host, {{client}}, now);
   for (std::size_t points = 1; points <= kSmallPoints; ++points) {
     host.set_points(std::vector<ListedPoint>(points));
     EXPECT_EQ(seal_knock({}, {}, host.knock_for(Instance())).size(), wire::kHelloSize) << points;
@@ -279,15 +277,75 @@ TEST_F(MembershipTest, NoRevocationWaitsForTheDeadRunOfAHostThatWasOnceReplaced)
   start(kShared, 7);
   watch(own, replaced);
   watch(own, killed);
-  set_revoked(own, {{1}}, true, now);
+  revoke(own, {{1}}, now);
   settle();
   EXPECT_TRUE(own.unconfirmed().empty());
+}
+
+TEST_F(MembershipTest, NoRevocationWaitsForTwoRunsThatWereKilledInTheMiddleOfAReplacement) {
+  Membership& own = start(kShared);
+  const Membership& lender = start(kShared, 7);
+  Membership& successor = add(kShared, 7);
+  successor.note_replaced(lender.self().id.start);
+  settle();
+  watch(own, lender);
+  silent = {&lender, &successor};
+  start(kShared, 7);
+  watch(own, lender);
+  watch(own, successor);
+  revoke(own, {{1}}, now);
+  settle();
+  EXPECT_TRUE(own.unconfirmed().empty());
+}
+
+TEST_F(MembershipTest, NoRevocationWaitsForASuccessorThatFailed) {
+  Membership& other = start(kShared);
+  Membership& lender = start(kShared, 7);
+  Membership& failed = add(kShared, 7);
+  failed.note_replaced(lender.self().id.start);
+  settle();
+  watch(other, lender);
+  silent = {&failed};
+  for (Membership* host : {&lender, &other}) watch(*host, failed);
+  for (Membership* host : {&lender, &other}) {
+    revoke(*host, {{1}}, now);
+    settle();
+    EXPECT_TRUE(host->unconfirmed().empty());
+  }
+}
+
+TEST_F(MembershipTest, AnAllowsQuestionBringsTheRevocationsAndNamesThoseThatGaveNone) {
+  Membership& own = start(kPlain);
+  Membership& other = start(kStandby);
+  const Membership& away = start(kStandby);
+  silent = {&away};
+  const Membership::Edition asked = own.ask_all();
+  EXPECT_EQ(own.unheard(asked).instances.size(), 2U);
+  revoke(other, {{1}}, now);
+  knock(own, other.self().id);
+  EXPECT_EQ(own.unheard(asked).instances.size(), 2U);
+  settle();
+  EXPECT_TRUE(own.revocations().has({{1}}));
+  EXPECT_EQ(own.unheard(asked).instances, std::vector{away.self().id});
+}
+
+TEST_F(MembershipTest, AClientIsMissingOnlyIfThereIsAnotherHost) {
+  ServiceConfig with_client = kPlain;
+  with_client.clients = {DhPublic{{1}}};
+  Membership& own = start(with_client);
+  reload(own, kPlain);
+  EXPECT_TRUE(own.record().missing().empty());
+  own.record().note_host(own.self().id.host);
+  start(kStandby);
+  reload(own, with_client);
+  reload(own, kPlain);
+  EXPECT_EQ(own.record().missing().size(), 1U);
 }
 
 TEST_F(MembershipTest, AHostThatIsOpenToAllConfirmsNoRevocation) {
   Membership& first = start(kPlain);
   const Membership& open = start({});
-  set_revoked(first, {{1}}, true, now);
+  revoke(first, {{1}}, now);
   settle();
   EXPECT_EQ(first.unconfirmed().instances, std::vector{open.self().id});
 }
@@ -295,9 +353,9 @@ TEST_F(MembershipTest, AHostThatIsOpenToAllConfirmsNoRevocation) {
 TEST_F(MembershipTest, KnocksCarryMoreRevocationsThanFitInOne) {
   const Membership& first = start(kPlain);
   Membership& second = start(kStandby);
-  for (std::uint8_t client = 0; client < 200; ++client) set_revoked(second, {{client}}, true, now);
+  for (std::uint8_t client = 0; client < 200; ++client) revoke(second, {{client}}, now);
   settle();
-  EXPECT_EQ(first.revocations().all().size(), 200U);
+  EXPECT_EQ(first.revocations().all().size(), 400U);
   EXPECT_TRUE(second.unconfirmed().empty());
 }
 
@@ -309,7 +367,7 @@ TEST_F(MembershipTest, OneThatLacksClientsStandsByThoughBothAreUnwell) {
   for (Membership* host : {&second, &first}) host->set_fitness(Fitness::kUnwell);
   settle();
   EXPECT_EQ(roles(), "S-");
-  reload(second, with_client, now);
+  reload(second, with_client);
   settle();
   EXPECT_EQ(roles(), "SS");
 }
@@ -321,16 +379,19 @@ TEST_F(MembershipTest, OneThatLacksClientsSharesOnlyOnceItHasThemOrTheyAreRevoke
   Membership& second = start(kShared);
   EXPECT_EQ(roles(), "S-");
   EXPECT_EQ(written_by, &first);
-  reload(second, with_client, now);
+  reload(second, with_client);
   settle();
   EXPECT_EQ(roles(), "SS");
 
-  reload(first, kShared, now);
+  reload(first, kShared);
+  settle();
+  EXPECT_EQ(roles(), "-S");
+  revoke(first, {{1}}, now);
   settle();
   EXPECT_EQ(second.readers(), kShared.clients);
   EXPECT_EQ(roles(), "SS");
   with_client.clients->push_back({{2}});
-  reload(second, with_client, now);
+  reload(second, with_client);
   settle();
   EXPECT_EQ(second.readers(), Readers({DhPublic{{2}}}));
   EXPECT_EQ(roles(), "-S");

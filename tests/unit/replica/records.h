@@ -2,23 +2,24 @@
 
 #include "replica/membership.h"
 
-// What a Host and its ClientKeeper do for a Membership, with no disk.
+// What a Host and its AclStore do for a Membership, with no disk.
 namespace lh {
 
 inline std::shared_ptr<ClientRecord> record_for(const ServiceConfig& config) {
   auto record = std::make_shared<ClientRecord>();
   record->set_mode(config.clients);
-  record->follow(config.clients.value_or(ClientKeys()), {}, {});
+  record->follow(config.clients.value_or(ClientKeys()), {});
   return record;
 }
 
-inline void reload(Membership& host, const ServiceConfig& config, WallTime now) {
-  host.record().follow(config.clients.value_or(ClientKeys()), {}, now);
+inline void reload(Membership& host, const ServiceConfig& config) {
+  host.record().follow(config.clients.value_or(ClientKeys()), {});
   host.configure(config);
 }
 
-inline void set_revoked(Membership& host, const DhPublic& client, bool revoked, WallTime now) {
-  revoked ? host.record().revoke("name", client, now) : host.record().allow("name", client, now);
+inline void revoke(Membership& host, const DhPublic& client, WallTime now) {
+  Random random(host.self().id.start + host.edition());
+  host.record().revoke({"name", client}, now, random);
   host.follow_record();
 }
 

@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "acl/stored_decisions.h"
 #include "records.h"
 
 namespace lh {
@@ -29,23 +30,16 @@ struct RevocationLimits : testing::Test {
 // A known issue: the promise is expected to fail. A thief's knock is the same as the owner's.
 TEST_F(RevocationLimits, ASeizedHostCanRevokeAnyClient) {
   Membership thief(other.self().id, config, record_for(config));
-  set_revoked(thief, kAlice, true, kNow);
+  revoke(thief, kAlice, kNow);
   own.take(thief.knock_for(own.self()));
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(admits()), "admits");
 }
 
 // A known issue: the promise is expected to fail.
-TEST_F(RevocationLimits, OneFromSecondsBeforeCanUndoAnAllow) {
-  const auto revoke_and_allow = [this](WallTime revoked, std::chrono::seconds gap) {
-    set_revoked(other, kAlice, true, revoked);
-    set_revoked(own, kAlice, false, revoked + gap);
-    EXPECT_TRUE(admits());
-    hear_from_other();
-  };
-  revoke_and_allow(kNow, 13s);
-  ASSERT_TRUE(admits());
-  revoke_and_allow(kNow + 1h, 12s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(admits()), "admits");
+TEST_F(RevocationLimits, AHostThatIsNeverHeardOfIsNotWaitedFor) {
+  Membership stranger{{3, 1}, config, record_for(config)};
+  revoke(stranger, kAlice, kNow);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(stranger.unconfirmed().empty() && admits()), "admits");
 }
 
 TEST_F(RevocationLimits, ARestartBringsBackAForgottenHostOnlyIfThatIsHeard) {

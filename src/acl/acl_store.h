@@ -1,25 +1,28 @@
 #pragma once
 
-#include "acl/guests.h"
+#include "acl/allow_list.h"
 #include "acl/stored_services.h"
 
 namespace lh {
 
 // Gives one service's ClientRecord the operator's words, and keeps it and the list of names stored.
 // A start, a reload, a restart, `add` and the library all come through `configure`.
-class ClientKeeper {
+class AclStore {
  public:
-  // With an empty `state`, nothing is stored. `now` gives the `time_of_word`.
-  ClientKeeper(Scheduler& scheduler, const Path& state, std::string service,
-               std::function<WallTime()> now);
+  // Asks the other hosts for their revocations, and then goes on, or fails.
+  using Ask = std::function<void(const DiskDone&)>;
 
-  // `on_trial`: this process may yet fail to replace another, so its lists count only after
-  // `take_place`.
+  // With an empty `state`, nothing is stored.
+  AclStore(Scheduler& scheduler, Random& random, const Path& state, std::string service);
+
+  // `on_trial`: this process may yet fail to replace another, so it goes by that one's lists, and
+  // stores and confirms nothing, until `take_place`.
   void configure(StoredService& found, bool on_trial);
   void take_place();
-  // Both throw UsageError, and call `done` once the word is stored. See Guests.
-  void allow(const std::string& client, const DhPublic& key, const DiskDone& done);
-  // It returns the key, and can be repeated until `finish`, even after a restart.
+  // Both throw UsageError, and call `done` once the word is stored. See AllowList.
+  void allow(const NamedClient& client, const Ask& ask, const DiskDone& done);
+  // `client` is a name, or a key as `client key` prints it. It returns the key, and can be repeated
+  // until `finish`, even after a restart.
   DhPublic revoke(const std::string& client, const DiskDone& done);
   // `done` also waits for the hosts that were given up to be stored.
   void finish(const std::string& client, const DiskDone& done);
@@ -27,12 +30,12 @@ class ClientKeeper {
   void review();
 
   const std::shared_ptr<ClientRecord>& record() const { return record_; }
-  const Guests& guests() const { return guests_; }
+  const AllowList& list() const { return list_; }
   // Whether the disk has every change, and nobody waits to hear that.
   bool settled() const;
   std::optional<std::string> disk_trouble() const;
-  // If the setting lists a client that is not admitted.
-  std::optional<std::string> refusal() const;
+  // If the lists were changed in a way that only a command can settle.
+  std::optional<std::string> open_question(bool has_other_hosts) const;
 
   // Who is admitted may have changed.
   Callback<> on_change;
@@ -40,34 +43,36 @@ class ClientKeeper {
  private:
   // Written only when its content changes.
   struct File {
-    File(Scheduler& scheduler, Path path) : saved(scheduler, std::move(path)) {}
+    File(Scheduler& scheduler, Path path, ByteSpan content);
     void keep(Bytes content);
     SavedFile saved;
     Digest held;
   };
 
-  void take_list_for_copy();
+  void check_allow(const NamedClient& client) const;
+  void admit(const NamedClient& client, const DiskDone& done);
+  std::optional<DhPublic> key_of(const std::string& client) const;
   void take_edit(const GuestFile& edit);
   void follow_lists();
   void store();
   void when_stored(const DiskDone& done);
 
   Scheduler& scheduler_;
+  Random& random_;
   const Path state_;
   const std::string service_;
-  const std::function<WallTime()> now_;
   const std::shared_ptr<ClientRecord> record_ = std::make_shared<ClientRecord>();
-  Guests guests_;
+  AllowList list_;
   ClientKeys setting_;
+  // Each `allow` that is still asking, unless a `revoke` has overtaken it.
+  GuestList asking_;
   bool on_trial_ = false;
   // The record is read when the service first has a list. From then on, memory has the newer one.
   bool restored_ = false;
   std::uint64_t reviewed_ = 0;
   // Calls of `when_stored` that have had no answer.
   std::size_t waiting_ = 0;
-  std::unique_ptr<File> record_file_;
-  std::unique_ptr<File> revoked_file_;
-  std::unique_ptr<File> hosts_file_;
+  std::unique_ptr<File> record_file_, revoked_file_, hosts_file_;
   Lifetime lifetime_;
 };
 

@@ -15,10 +15,10 @@ inline constexpr std::string_view kOvertaken = "the client was revoked meanwhile
 // disk, and is shut out before it is off it. After a failed write the file is written again until
 // it matches, and meanwhile cannot bring back a client. No write replaces a file that cannot be
 // read, or an edit that has not been adopted.
-class Guests {
+class AllowList {
  public:
   // With no file, nothing is stored.
-  Guests(Scheduler& scheduler, const std::optional<Path>& file);
+  AllowList(Scheduler& scheduler, const std::optional<Path>& file);
 
   // Those that are let in now.
   const GuestList& allowed() const { return allowed_; }
@@ -34,7 +34,8 @@ class Guests {
 
   // The file has just been read, and may have been edited.
   void adopt(const GuestFile& read);
-  // Throws UsageError if the name or the key is another's.
+  // Both throw UsageError if the name or the key is another's.
+  void check_allow(const std::string& client, const DhPublic& key) const;
   void allow(const std::string& client, const DhPublic& key, const DiskDone& done);
   // Returns its key, and can be repeated until it has succeeded. For a stranger it returns nothing,
   // and never calls `done`.

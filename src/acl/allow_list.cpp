@@ -1,4 +1,4 @@
-#include "acl/guests.h"
+#include "acl/allow_list.h"
 
 #include <fmt/core.h>
 
@@ -39,18 +39,19 @@ Bytes reread(const Path& file) {
 
 }  // namespace
 
-Guests::Guests(Scheduler& scheduler, const std::optional<Path>& file) : scheduler_(scheduler) {
+AllowList::AllowList(Scheduler& scheduler, const std::optional<Path>& file)
+    : scheduler_(scheduler) {
   if (file) file_.emplace(scheduler, *file, reread);
 }
 
-GuestList Guests::wanted() const { return wanted_with(allowed_); }
+GuestList AllowList::wanted() const { return wanted_with(allowed_); }
 
-GuestList Guests::wanted_with(GuestList list) const {
+GuestList AllowList::wanted_with(GuestList list) const {
   for (const auto& [client, key] : joining_) list[client] = key;
   return list;
 }
 
-void Guests::adopt(const GuestFile& read) {
+void AllowList::adopt(const GuestFile& read) {
   const GuestList before = std::exchange(allowed_, read.guests);
   edit_ = read.is_edited ? std::optional(read.guests) : std::nullopt;
   ++adoptions_;
@@ -64,7 +65,7 @@ void Guests::adopt(const GuestFile& read) {
   save([](const auto& /*failure*/) {});
 }
 
-void Guests::allow(const std::string& client, const DhPublic& key, const DiskDone& done) {
+void AllowList::check_allow(const std::string& client, const DhPublic& key) const {
   // Either slip would leave a key that revoking this name does not shut out.
   for (const auto& [other, held] : wanted()) {
     if ((other == client) != (held == key)) {
@@ -72,6 +73,10 @@ void Guests::allow(const std::string& client, const DhPublic& key, const DiskDon
                                    held == key ? "that key" : "another key"));
     }
   }
+}
+
+void AllowList::allow(const std::string& client, const DhPublic& key, const DiskDone& done) {
+  check_allow(client, key);
   if (settled()) unwritten_.clear();
   // Even one that is allowed already, since an edit may have deleted it from the file.
   joining_[client] = key;
@@ -96,14 +101,14 @@ void Guests::allow(const std::string& client, const DhPublic& key, const DiskDon
   });
 }
 
-void Guests::withdraw(const std::string& client) {
+void AllowList::withdraw(const std::string& client) {
   joining_.erase(client);
   if (joining_.empty() && unwritten_.empty() && file_ && file_->abandon()) return;
   save([](const auto& /*failure*/) {});
 }
 
 // The write that failed may still have put the client in the file.
-void Guests::give_up(const std::string& client, const std::string& why, const DiskDone& done) {
+void AllowList::give_up(const std::string& client, const std::string& why, const DiskDone& done) {
   leaving_[client] = joining_.extract(client).mapped();
   unwritten_.insert(client);
   save([why, done](const auto& failure) {
@@ -113,14 +118,14 @@ void Guests::give_up(const std::string& client, const std::string& why, const Di
   });
 }
 
-std::optional<DhPublic> Guests::key_of(const std::string& client) const {
+std::optional<DhPublic> AllowList::key_of(const std::string& client) const {
   for (const GuestList* list : {&joining_, &allowed_, &leaving_}) {
     if (list->contains(client)) return list->at(client);
   }
   return std::nullopt;
 }
 
-std::optional<DhPublic> Guests::revoke(const std::string& client, const DiskDone& done) {
+std::optional<DhPublic> AllowList::revoke(const std::string& client, const DiskDone& done) {
   for (GuestList* list : {&allowed_, &joining_}) {
     if (const auto guest = list->extract(client)) leaving_[client] = guest.mapped();
   }
@@ -135,7 +140,7 @@ std::optional<DhPublic> Guests::revoke(const std::string& client, const DiskDone
   return leaving_.at(client);
 }
 
-void Guests::save(const DiskDone& done) {
+void AllowList::save(const DiskDone& done) {
   if (!file_) return scheduler_.defer(lifetime_.guard([done] { done(std::nullopt); }));
   look_for_edit(file_->path());
   const DiskDone saved = [this, done, before = adoptions_](const auto& failure) {
@@ -149,7 +154,7 @@ void Guests::save(const DiskDone& done) {
 }
 
 // The disk's thread works in order, so this reads what the next write would replace.
-void Guests::look_for_edit(const Path& file) {
+void AllowList::look_for_edit(const Path& file) {
   const auto found = std::make_shared<GuestFile>();
   const DiskDone compare = [this, found](const auto& /*failure*/) {
     if (found->is_edited && found->guests != edit_) on_edit(*found);
