@@ -135,6 +135,7 @@ Origin::Origin(Loop& loop, Options options)
     review();
     guards_.watch_marked();
   });
+  began_resting_ = has_pins_ && guards_.rest_at_start();
   review_soon();
   tick_.start(kTick, [this] { tick(); });
 }
@@ -170,7 +171,7 @@ bool Origin::defers_stems(Colour colour) const {
   // It has no service of that colour.
   if (options_.kind == Kind::kHost) return !of_colour(vanguards_, colour).has_heartbeat();
   // In a crowd's start, stems that nobody has asked for would take the room that hosts need.
-  return guards_.is_past_restart() && !of_colour(stems_, colour).works();
+  return began_resting_;
 }
 
 // A host must be ready for visitors who cannot tell it that they are waiting.

@@ -47,6 +47,8 @@ class Origin {
     // For a host whose addresses are all made for this run. Until it has heard from the network
     // nobody knows them, so nobody can watch them appear, and it waits no longer than a client.
     bool new_addresses = false;
+    // For a client that shares a `chain` and stores nothing: it stands for one that has restarted.
+    bool restarted = false;
     // Another origin's. It then draws none, and they change only by `set_pins`.
     std::optional<Pins> pins;
   };
@@ -94,6 +96,9 @@ class Origin {
   // Whether it has a roster and a stem of each colour that it needs; if not, why not.
   std::optional<std::string> trouble() const;
   bool is_asleep() const;
+  // It is a client that has restarted, and dials nobody until it is used or its rest ends. It has
+  // guards and a young roster, so like any idle client it counts as ready.
+  bool is_resting() const;
   // A sentence that says to upgrade, if this release is too old for the network.
   std::optional<std::string> too_old() const;
   // The same, for one colour alone.
@@ -222,6 +227,7 @@ class Origin {
   bool has_pins_ = false;
   bool saving_pins_ = false;
   bool began_without_guards_ = false;
+  bool began_resting_ = false;
   GuardWatch guards_;
   // One for each colour, so that nothing which one guard does changes what the other sees.
   std::array<CircuitContext, 2> contexts_;

@@ -8,8 +8,14 @@
 
 namespace lh {
 
+bool Origin::is_resting() const {
+  const auto rests = [this](Colour colour) { return guards_.resting_until(colour) > loop_.now(); };
+  return began_resting_ && !feeds_.has_heard() && std::ranges::all_of(kColours, rests);
+}
+
 std::optional<std::string> Origin::trouble() const {
   if (is_asleep()) return "it is asleep";
+  if (is_resting()) return std::nullopt;
   const auto amber = trouble(Colour::kAmber);
   return amber ? amber : trouble(Colour::kBlue);
 }
@@ -57,6 +63,7 @@ Json Origin::status() const {
               {"circuits", links_.channel_count()},
               {"stems", {{"started", stems_started_}}},
               {"hedges", amber.hedges.spent() + blue.hedges.spent()}};
+  if (is_resting()) status["resting"] = true;
   if (const auto notice = roster_.upgrade_notice()) status["upgrade"] = *notice;
   for (const Colour colour : kColours) {
     status["ready_stems"][std::string(name_of(colour))] = ready_stems(colour);

@@ -18,8 +18,6 @@ constexpr Duration kLongestGrace = 2s;
 constexpr Duration kIdleAfter = 10s;
 // The roster is stored every few minutes, so one this young shows that the node has just been on.
 constexpr Duration kYoungRoster = 10min;
-// Two round trips of a very long line. By then a crowd has spent half of what its dials would cost.
-constexpr Duration kFirstDialInCrowd = 1s;
 // Between looks at a guard that is marked down, and how long its link must be quiet for a ping.
 constexpr Duration kLeastMarkedGap = 1s;
 constexpr Duration kLongestMarkedGap = 8s;
@@ -36,16 +34,11 @@ GuardWatch::GuardWatch(Scheduler& scheduler, Random& random, Links& links, const
       roster_(roster),
       pins_(pins),
       spread_(std::move(spread)),
-      // A proxy or a transport may always need longer than a crowd's first dial gets.
+      // Through a proxy or a transport, a dial is too slow to leave until a visit.
       restarted_(spread_() > 0s && links.dials_directly() &&
                  idle_spread(*roster.current()) >= kCrowdedSpread &&
                  roster.wall() < roster->time() + kYoungRoster) {
   rests_.fill({.idle_from = scheduler.now() + (restarted_ ? 0s : kIdleAfter)});
-  // From when the loop runs, as the dial does.
-  if (restarted_) {
-    first_dial_.start(
-        0s, [this] { first_dial_.start(kFirstDialInCrowd, [this] { rest_if_unlinked(); }); });
-  }
   for (const auto& [id, address] : bridges) {
     const Colour colour = colour_of_bridge(id);
     bridges_[id] = {.id = id,
@@ -186,13 +179,13 @@ void GuardWatch::watch_marked(const NodeId& guard) {
   });
 }
 
-void GuardWatch::rest_if_unlinked() {
+bool GuardWatch::rest_at_start() {
+  bool rests = false;
   for (const Colour colour : {Colour::kAmber, Colour::kBlue}) {
-    const RelayInfo* guard = current(colour);
-    if (guard == nullptr || links_.round_trip(guard->id) || health_.contains(guard->id)) continue;
-    if (rest_before_dial(guard->id)) links_.give_up_dial(guard->id);
+    const RelayInfo* guard = restarted_ ? current(colour) : nullptr;
+    if (guard != nullptr && !health_.contains(guard->id)) rests |= rest_before_dial(guard->id);
   }
-  on_changed();
+  return rests;
 }
 
 bool GuardWatch::is_idle(Colour colour) const {

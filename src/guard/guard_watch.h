@@ -54,10 +54,10 @@ class GuardWatch {
     return rests_.at(static_cast<std::size_t>(colour)).until;
   }
   // It is a client of a large network that was on a few minutes ago, so all others may be starting
-  // with it. It is then idle from its start, and rests unless its first dial is answered promptly.
+  // with it. It is then idle from its start.
   bool restarted() const { return restarted_; }
-  // It is such a client, and the time for that dial is over.
-  bool is_past_restart() const { return restarted_ && !first_dial_.running(); }
+  // Once it has its guards: such a client rests before its first dial. Returns whether it does.
+  [[nodiscard]] bool rest_at_start();
   // How long to put off a repair behind that colour: a random part of the spread if it is an idle
   // client, and otherwise nothing.
   std::optional<Duration> draw_rest(Colour colour);
@@ -107,7 +107,6 @@ class GuardWatch {
   bool is_overdue(const NodeId& guard) const;
   bool any_overdue(Colour colour) const;
   bool is_spared(const RelayInfo& guard) const;
-  void rest_if_unlinked();
   [[nodiscard]] bool rest_before_dial(const NodeId& guard);
   bool is_marked_and_linked(const NodeId& guard) const;
   void watch_marked(const NodeId& guard);
@@ -136,7 +135,6 @@ class GuardWatch {
   mutable std::map<NodeId, std::uint32_t> first_weights_;
   std::array<Rest, 2> rests_;
   std::array<Time, 2> lost_at_{Time::min(), Time::min()};
-  Timer first_dial_{scheduler_};
   Lifetime lifetime_;
 };
 

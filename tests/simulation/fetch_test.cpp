@@ -1,6 +1,8 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include <nlohmann/json.hpp>
+
 #include "client/client.h"
 #include "director.h"
 #include "running.h"
@@ -71,6 +73,28 @@ TEST(Fetch, CountsTheWaitForItsClientTowardsItsTime) {
   client.freeze_network(true);
   client.cast.fabric.run_until(client.cast.zero + 25s + 100ms);
   EXPECT_EQ(client.fault, Fault::kNoQuorum);
+}
+
+TEST(RestartedClient, IsReadyAtOnceAndDialsNobodyUntilItsRestEnds) {
+  Fetcher client(80);
+  client.start();
+  client.run_for(20s);
+  kill(client.member);
+  client.start();
+  client.member.process->defer(
+      [&] { inside<Client>(client.member).on_ready = [&] { client.ready = true; }; });
+  client.run_for(1s);
+  const auto status = [&] {
+    const Acting acting(client.member.node);
+    return inside<Client>(client.member).status();
+  };
+  EXPECT_TRUE(client.ready);
+  EXPECT_TRUE(status().contains("resting"));
+  EXPECT_EQ(status()["circuits"], 0);
+  client.run_for(2min);
+  EXPECT_FALSE(status().contains("resting"));
+  EXPECT_TRUE(status()["healthy"]);
+  EXPECT_EQ(status()["stems"]["started"], 0);
 }
 
 TEST(Fetch, EndsTheRestOfAClientThatRestartedInACrowd) {

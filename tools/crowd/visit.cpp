@@ -85,6 +85,7 @@ Crowd::Crowd(SystemLoop& loop, const Arguments& arguments, const NetworkFile& ne
       slices_(loop, arguments, [this] {
         return Json{{"clients", clients_.size()}, {"ready", ready_}, {"counts", tally_.take()}};
       }) {
+  options_.origin.restarted = elapsed() > 0s;
   add_client();
   Duration end = Duration::min();
   for (Traffic& traffic : orders_.traffic) {

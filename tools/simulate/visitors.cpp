@@ -74,7 +74,8 @@ ClientsProgram::ClientsProgram(const Cast& cast, Member& member)
                                    .settled = std::make_shared<SettledRoster>(),
                                    .solvers = make_solver(loop_),
                                    .pass_solvers = std::make_shared<Workers>(
-                                       loop_, cast.scenario.machines[member.group].hardware.cores)},
+                                       loop_, cast.scenario.machines[member.group].hardware.cores),
+ .restarted = !member.history.out.empty() && member.history.out.back().first > Fabric::kStart},
                .hello_in_lookup = cast.scenario.hello_in_lookup,
                .budget = std::make_shared<SessionBudget>()},
       clients_(member.clients) {

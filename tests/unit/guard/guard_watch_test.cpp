@@ -164,35 +164,20 @@ TEST_F(GuardWatchInCrowd, OnANewNetworkAGuardThatFailedIsDialledAtOnce) {
   EXPECT_EQ(links_.link_count(), 1);
 }
 
-TEST_F(GuardWatchInCrowd, ARestartedClientGivesUpASlowFirstDialAndRests) {
+TEST_F(GuardWatchInCrowd, ARestartedClientRestsFromItsStartUntilAVisit) {
   start(1min);
-  links_.probe(guard_.peer, [](bool /*alive*/) {});
-  clock_.advance(1s);
-  EXPECT_EQ(links_.link_count(), 0);
+  EXPECT_TRUE(watch_->rest_at_start());
   EXPECT_TRUE(rests());
   EXPECT_FALSE(watch_->none_answers(Colour::kAmber));
-}
-
-TEST_F(GuardWatchInCrowd, ARestartedClientWhoseFirstDialIsAnsweredDoesNotRest) {
-  start(1min);
-  link_to_guard();
-  clock_.advance(1s);
-  EXPECT_EQ(links_.link_count(), 1);
-  EXPECT_FALSE(rests());
-}
-
-TEST_F(GuardWatchInCrowd, ASlowFirstDialGoesOnForAVisitOrAfterALongAbsence) {
-  start(1h);
-  links_.probe(guard_.peer, [](bool /*alive*/) {});
-  clock_.advance(1s);
-  EXPECT_EQ(links_.link_count(), 1);
-
-  view_.adopt(network_.extend(loop_.wall(), {}));
-  watch_.emplace(clock_, random_, links_, view_, pins_, [] { return Duration(10s); });
-  ASSERT_TRUE(watch_->restarted());
+  EXPECT_EQ(links_.link_count(), 0);
   watch_->hurry(Colour::kAmber);
-  clock_.advance(1s);
   EXPECT_EQ(links_.link_count(), 1);
+}
+
+TEST_F(GuardWatchInCrowd, AClientDoesNotRestAfterALongAbsence) {
+  start(1h);
+  EXPECT_FALSE(watch_->rest_at_start());
+  EXPECT_FALSE(rests());
 }
 
 TEST_F(GuardWatchInCrowd, ALateGuardIsLeftEarlyOnlyOnTheRostersWord) {
