@@ -60,6 +60,8 @@ struct CircuitContext {
   Callback<const NodeId&, Duration> on_guard_timed;
   // A second hop has answered, that much later than first hops do.
   Callback<Duration> on_vanguard_timed;
+  // A third hop has answered, after that long.
+  Callback<Duration> on_middle_timed;
 };
 
 // The origin's end of a circuit. Only its last hop can speak on it. Destroying it closes it, after

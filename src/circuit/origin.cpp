@@ -120,6 +120,7 @@ Origin::Origin(Loop& loop, Options options)
     context.on_vanguard_timed = [this, colour](Duration further) {
       on_vanguard_timed(colour, further);
     };
+    context.on_middle_timed = [this, colour](Duration taken) { on_middle_timed(colour, taken); };
   }
   guards_.on_changed = review_soon;
   guards_.on_returned = [this](const NodeId& guard) {

@@ -113,6 +113,8 @@ class Origin {
   Callback<Colour, Duration> on_guard_timed;
   // A second hop has answered, that much later than first hops do.
   Callback<Colour, Duration> on_vanguard_timed;
+  // A third hop has answered, after that long.
+  Callback<Colour, Duration> on_middle_timed;
   Json status() const;
 
   // A circuit that lacks only its last hop, and may still be under construction. If the stock has a

@@ -129,6 +129,9 @@ void Publication::step() {
     timer_.start(kLongestPause, [this] { step(); });
     return on_progress();
   }
+  if (!has_quorum()) leave_gate();
+  // No visitor depends on the seats of a period that has yet to begin.
+  if (now >= audit_at_ && !has_begun() && context_.rings.view().has_started(Capability::kSteady)) audit_at_ = Time::max();
   if (now >= audit_at_) audit();
   pay_tolls();
   acknowledge();
@@ -138,9 +141,7 @@ void Publication::step() {
   settled_ |= acknowledgement_ || !waiting || now >= started_ + kLongestFirstTry;
   if (!settled_) wake = std::min(wake, started_ + kLongestFirstTry);
   if (is_landing()) wake = std::min(wake, started_ + kUsualPublish);
-  if (settled_ && audit_at_ == Time::max()) {
-    audit_at_ = now + context_.random.between(audit_gap(), 2 * audit_gap());
-  }
+  if (settled_ && audit_at_ == Time::max()) plan_audit();
   const bool may_confirm =
       !settled_ || (!acknowledgement_ && seating_.binding && now < started_ + kStemsKept);
   if (may_confirm) wake = std::min(wake, started_ + kStemsKept);
@@ -152,11 +153,27 @@ void Publication::step() {
   on_progress();
 }
 
+// The requests that wait there are asked again, as urgent ones.
+void Publication::leave_gate() {
+  for (Holder& one : holders_) {
+    if (!one.ticket) continue;
+    one.ticket.reset();
+    one.waiting = false;
+    if (one.holding) audit_at_ = {};
+  }
+}
+
+// Not while a request waits at the gate, or a long queue would collect one for every seat.
+void Publication::plan_audit() {
+  if (std::ranges::any_of(holders_, [](const Holder& one) { return one.ticket != nullptr; })) return;
+  audit_at_ = context_.scheduler.now() + context_.random.between(audit_gap(), 2 * audit_gap());
+}
+
 // No visitor depends on the requests that are left, or will until a later period.
-bool Publication::can_wait() const {
-  const RosterView& view = context_.rings.view();
-  const WallTime begins = context_.rings.calendar().start(seating_.arc.ring.period);
-  return view.now() < begins || has_quorum();
+bool Publication::can_wait() const { return !has_begun() || has_quorum(); }
+
+bool Publication::has_begun() const {
+  return context_.rings.view().now() >= context_.rings.calendar().start(seating_.arc.ring.period);
 }
 
 void Publication::follow_roster() {
@@ -342,6 +359,7 @@ void Publication::ask(Holder& holder, const wire::DirectoryRequest& request) {
   holder.waiting = true;
   holder.turn.reset();
   Task send = [this, &holder, encoded = wire::encode(request)] {
+    holder.ticket.reset();
     if (!holder.courier) holder.courier = context_.courier();
     if (can_wait()) holder.courier->relax();
     holder.courier->ask(holder.id, encoded,
@@ -350,7 +368,12 @@ void Publication::ask(Holder& holder, const wire::DirectoryRequest& request) {
   };
   // The first try has had its turn as a whole.
   if (!settled_) return send();
-  holder.turn = std::make_unique<Turnstile::Turn>(context_.repairs, !has_quorum(), std::move(send));
+  if (!has_quorum()) {
+    holder.turn = std::make_unique<Turnstile::Turn>(context_.repairs, false, std::move(send));
+    return;
+  }
+  const auto job = holder.holding ? UpkeepGate::Job::kAudit : UpkeepGate::Job::kCopy;
+  holder.ticket = std::make_unique<UpkeepGate::Ticket>(context_.gate, job, 1, std::move(send));
 }
 
 void Publication::take(Holder& holder, Time asked, const std::optional<Bytes>& bytes) {

@@ -31,6 +31,7 @@ struct PublicationContext {
   RosterRings& rings;
   Time& next_slice;
   Turnstile& repairs;
+  UpkeepGate& gate;
   std::function<std::unique_ptr<Courier>()> courier;
   // See PublisherPool.
   const std::function<const Roster*()>& settled;
@@ -79,6 +80,7 @@ class Publication {
     // One each, so that no relay sees two of the directories. Held only while in use.
     std::unique_ptr<Courier> courier;
     std::unique_ptr<Turnstile::Turn> turn;
+    std::unique_ptr<UpkeepGate::Ticket> ticket;
     // For its turn, or for an answer.
     bool waiting = false;
     // Of the tries in a row that left something to do.
@@ -103,8 +105,11 @@ class Publication {
   void step_soon();
   void step();
   bool can_wait() const;
+  bool has_begun() const;
   bool is_landing() const;
   void follow_roster();
+  void leave_gate();
+  void plan_audit();
   Time offer_to_seats();
   Time rest_after_return(Holder& holder);
   Time offer_to_spares();

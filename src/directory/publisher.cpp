@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kLongestPublish = 20s;
 constexpr Duration kKeyRetry = 5s;
 constexpr Duration kHeldRetry = 100ms;
+// Between the last moment for publishing ahead and the period, since network time may lag.
+constexpr auto kLeastMargin = 30s;
 // Two hosts that keep outbidding each other slow down to this.
 constexpr Duration kLongestBidPause = 60s;
 constexpr unsigned kPromptBids = 3;
@@ -26,7 +28,7 @@ Publisher::Publisher(PublisherPool& pool, Options options)
     : pool_(pool),
       options_(std::move(options)),
       context_{pool.scheduler(), pool.random(),    pool.rings(), pool.next_slice(),
-               pool.repairs(),   options_.courier, pool.settled, options_.online},
+               pool.repairs(), pool.gate(),   options_.courier, pool.settled, options_.online},
       subscription_(pool.roster().subscribe([this] { review(); })),
       report_(pool.scheduler()) {}
 
@@ -114,12 +116,22 @@ void Publisher::review() {
   }
 }
 
+// Every host publishes in this window, so a wider one leaves more of the relays to visits. Seats
+// can tell it from that of release 0.4.1.
+WallTime Publisher::last_moment(Period period) const {
+  const Calendar calendar = context_.rings.calendar();
+  const WallTime early = calendar.publishing_deadline(period);
+  if (!context_.rings.view().has_started(Capability::kSteady)) return early;
+  const auto margin = std::max<Calendar::Span>(calendar.allowance() / 4, kLeastMargin);
+  return std::max(early, calendar.start(period) - margin);
+}
+
 // Network time lags after a restart or a pause, until an entry comes. So the wall clock may bring
 // the deadline forward, and a moment that proves to be past the deadline is drawn again.
 void Publisher::plan(Period period, Volume& volume, bool in_use) {
   const RosterView& view = context_.rings.view();
   const WallTime latest = view.time_confirmed() ? view.now() : std::max(view.now(), view.wall());
-  const Duration window = context_.rings.calendar().publishing_deadline(period) - latest;
+  const Duration window = last_moment(period) - latest;
   if (window <= 0s || in_use) return queue(period, volume);
   const Time now = context_.scheduler.now();
   if (volume.moment && *volume.moment <= now + window) return;

@@ -108,6 +108,7 @@ class Publisher {
   };
 
   void review();
+  WallTime last_moment(Period period) const;
   void plan(Period period, Volume& volume, bool in_use);
   void revise();
   Turnstile::Rank rank_of(Period period, const Volume& volume) const;

@@ -9,17 +9,16 @@ namespace lh {
 // all ask for circuits at once, however slow the network is. It must outlive them.
 class PublisherPool {
  public:
-  PublisherPool(Scheduler& scheduler, Random& random, RosterRings& rings,
+  PublisherPool(Scheduler& scheduler, Random& random, RosterRings& rings, UpkeepGate& gate,
                 std::size_t fewest_at_once = 4)
       : scheduler_(scheduler),
         random_(random),
         rings_(rings),
         roster_(rings.view()),
-        first_tries_(scheduler, {fewest_at_once, kMostFirstTries}, [this] { return is_calm(); }),
-        repairs_(scheduler, {2 * fewest_at_once, kMostRepairs, 1}, [this] { return is_calm(); }) {}
+        gate_(gate),
+        first_tries_(scheduler, {fewest_at_once, kMostFirstTries}, gate),
+        repairs_(scheduler, {2 * fewest_at_once, kMostRepairs}, gate) {}
 
-  // While nothing queues or is refused, more descriptors may set out together.
-  std::function<bool()> is_calm = [] { return false; };
   // If it gives a roster, repairs wait until that one shows the change: see SettledRoster.
   std::function<const Roster*()> settled = [] { return nullptr; };
 
@@ -30,8 +29,10 @@ class PublisherPool {
   RosterView& roster() const { return roster_; }
   // A turn is one descriptor on its first way out, with a circuit for each seat.
   Turnstile& first_tries() { return first_tries_; }
-  // A turn is one later request: a retry, an audit, or a copy for a new seat or a spare.
+  // A turn is one later request, for a descriptor that has no quorum.
   Turnstile& repairs() { return repairs_; }
+  // For the requests of one that has.
+  UpkeepGate& gate() const { return gate_; }
   // How many descriptors have set out.
   std::uint64_t begun() const { return first_tries_.begun(); }
   // For TollPayer.
@@ -45,6 +46,7 @@ class PublisherPool {
   Random& random_;
   RosterRings& rings_;
   RosterView& roster_;
+  UpkeepGate& gate_;
   Turnstile first_tries_;
   Turnstile repairs_;
   Time next_slice_;

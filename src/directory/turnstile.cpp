@@ -24,18 +24,14 @@ void Turnstile::leave() {
   --under_way_;
   if (waiting_.empty()) {
     // Places that are not in use would let the next burst in all at once.
-    places_ = std::min(places_ + 1, limits_.first + 2 * under_way_);
+    places_ = std::min(places_ + 1, limits_.fewest + 2 * under_way_);
     return;
   }
-  places_ = std::clamp(is_calm_() ? places_ + 1 : places_ - 1, limits_.fewest, limits_.most);
+  places_ = std::clamp(gate_.is_calm() ? places_ + 1 : places_ - 1, limits_.fewest, limits_.most);
   admit_soon();
 }
 
-bool Turnstile::may_admit() const {
-  if (waiting_.empty()) return false;
-  const bool urgent = waiting_.begin()->first > Rank{0};
-  return under_way_ < (urgent ? std::max(places_, limits_.first) : places_);
-}
+bool Turnstile::may_admit() const { return !waiting_.empty() && under_way_ < places_; }
 
 void Turnstile::admit_soon() {
   if (!may_admit() || admit_.running()) return;

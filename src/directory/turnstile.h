@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "base/scheduler.h"
+#include "directory/upkeep_gate.h"
 
 namespace lh {
 
@@ -12,17 +12,15 @@ namespace lh {
 class Turnstile {
  public:
   struct Places {
-    // At the start, and always for urgent jobs.
-    std::size_t first;
+    std::size_t fewest;
     std::size_t most;
-    std::size_t fewest = first;
   };
 
-  // Higher ranks go first, and equal ones in the order in which they came. All but 0 are urgent.
+  // Higher ranks go first, and equal ones in the order in which they came.
   enum class Rank : std::uint8_t {};
 
-  Turnstile(Scheduler& scheduler, Places limits, std::function<bool()> is_calm)
-      : limits_(limits), is_calm_(std::move(is_calm)), admit_(scheduler) {}
+  Turnstile(Scheduler& scheduler, Places limits, const UpkeepGate& gate)
+      : limits_(limits), gate_(gate), admit_(scheduler) {}
 
   class Turn;
   using Line = std::multimap<Rank, Turn*, std::greater<>>;
@@ -52,8 +50,8 @@ class Turnstile {
   void leave();
 
   const Places limits_;
-  const std::function<bool()> is_calm_;
-  std::size_t places_ = limits_.first;
+  const UpkeepGate& gate_;
+  std::size_t places_ = limits_.fewest;
   std::size_t under_way_ = 0;
   std::uint64_t begun_ = 0;
   Line waiting_;

@@ -11,8 +11,6 @@ class OriginNetwork final : public PointNetwork {
   OriginNetwork(Origin& origin, Colour colour) : origin_(origin), colour_(colour) {}
 
   bool online() const override { return !origin_.trouble(colour_); }
-  bool strained() const override { return origin_.strained(colour_); }
-  bool can_dial() override { return origin_.can_spare_stem(colour_); }
   std::optional<NodeId> pick(const std::vector<NodeId>& taken) override;
   bool is_up(const NodeId& relay) const override { return origin_.settled().up(relay); }
   std::uint32_t weight(const NodeId& relay) const override;

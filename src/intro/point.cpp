@@ -18,21 +18,15 @@ constexpr Duration kEchoInStrain = 30s;
 constexpr Duration kSteady = 30s;
 constexpr Duration kLongestPause = 30s;
 constexpr Duration kOfflinePause = 2s;
-// A point that nobody waits for is put off this long, and this often, while the network is
-// strained.
-constexpr Duration kStrainPause = 20s;
-constexpr int kMostPutOff = 8;
 // A slow line is strained for good, and must still be rid of a relay that will not have it.
 constexpr Duration kLongestExcuse = 10min;
-constexpr Duration kWaitForStem = 400ms;
 constexpr Duration kUsualDial = 1s;
 // Its own, and one to each directory for the descriptor that lists it.
 constexpr std::size_t kCircuitsForNewPoint = 6;
 
 Turnstile::Rank rank_of(Point::Turn turn) {
-  if (turn == Point::Turn::kInUse) return Turnstile::Rank{3};
-  if (turn == Point::Turn::kVisited) return Turnstile::Rank{2};
-  return turn >= Point::Turn::kUrgent ? Turnstile::Rank{1} : Turnstile::Rank{0};
+  if (turn == Point::Turn::kInUse) return Turnstile::Rank{2};
+  return turn == Point::Turn::kVisited ? Turnstile::Rank{1} : Turnstile::Rank{0};
 }
 
 }  // namespace
@@ -105,14 +99,14 @@ void Point::give_turn(Turn turn, Duration spread) {
   if (turn_ == Turn::kNone || turn <= turn_) return;
   turn_ = turn;
   if (turn >= Turn::kUrgent) return line_up();
-  const std::size_t circuits = ever_registered_ || at_seat() ? 1 : kCircuitsForNewPoint;
-  timer_.start_at(context_.pace.leisurely(context_.scheduler.now(), circuits) +
-                      context_.random.between(0s, spread),
-                  [this] { line_up(); });
+  timer_.start(context_.random.between(0s, spread), [this] {
+    const std::size_t circuits = ever_registered_ || at_seat() ? 1 : kCircuitsForNewPoint;
+    ticket_.emplace(context_.pace.gate(), UpkeepGate::Job::kPoint, circuits, [this] { dial(); });
+  });
 }
 
 void Point::hurry(Duration within) {
-  if (turn_ != Turn::kLeisurely || !timer_.running()) return;
+  if (turn_ != Turn::kLeisurely) return;
   const Time moment = context_.scheduler.now() + context_.random.between(0s, within);
   timer_.start_at(std::min(moment, timer_.deadline()), [this] { give_turn(Turn::kUrgent, 0s); });
 }
@@ -121,17 +115,11 @@ void Point::hurry(Duration within) {
 bool Point::hopeful() const {
   return registered() || turn_ >= Turn::kUrgent ||
          (circuit_ &&
-          (context_.scheduler.now() < dialled_at_ + kUsualDial || context_.network.strained()));
+          (context_.scheduler.now() < dialled_at_ + kUsualDial || !context_.pace.gate().is_calm()));
 }
 
 void Point::line_up() {
-  // One that has worked, and whose dials now fail, has pauses of its own.
-  const bool fresh = !ever_registered_ || failed_dials_ == 0;
-  if (turn_ == Turn::kLeisurely && fresh && context_.network.strained() &&
-      put_off_++ < kMostPutOff) {
-    return timer_.start(context_.random.between(kStrainPause / 2, kStrainPause),
-                        [this] { line_up(); });
-  }
+  ticket_.reset();
   timer_.stop();
   place_.emplace(context_.pace.dials(), rank_of(turn_), [this] { dial(); });
 }
@@ -140,22 +128,18 @@ void Point::line_up() {
 // to hold up the host's other dials.
 void Point::review_place() {
   place_review_.start(kUsualDial,
-                      [this] { context_.network.strained() ? review_place() : place_.reset(); });
+                      [this] { context_.pace.gate().is_calm() ? place_.reset() : review_place(); });
 }
 
 void Point::dial() {
-  // Until it has a point, a new service cannot publish, and is `not_found`.
-  if (turn_ != Turn::kStarting && !context_.network.can_dial()) {
-    return timer_.start(context_.random.between(kWaitForStem / 2, kWaitForStem),
-                        [this] { dial(); });
-  }
-  put_off_ = 0;
+  ticket_.reset();
+  timer_.stop();
   turn_ = Turn::kNone;
   if (!context_.network.online()) {
     place_.reset();
     return dial_soon();
   }
-  review_place();
+  if (place_) review_place();
   dialled_at_ = context_.scheduler.now();
   circuit_ = context_.network.dial(relay_);
   circuit_->on_open = [this] {
@@ -178,7 +162,7 @@ void Point::probe() {
 void Point::await_echo(Time sent) {
   timer_.start(kEchoWithin, [this, sent] {
     const bool queued =
-        context_.network.strained() && context_.scheduler.now() < sent + kEchoInStrain;
+        !context_.pace.gate().is_calm() && context_.scheduler.now() < sent + kEchoInStrain;
     queued ? await_echo(sent) : lose();
   });
 }
@@ -219,7 +203,7 @@ void Point::lose() {
   const Time now = context_.scheduler.now();
   if (registered() && now - registered_at_ >= kSteady) strikes_ = 0;
   if (registered()) excused_until_ = Time::max();
-  const bool excused = !registered() && context_.network.strained() && now < excused_until_;
+  const bool excused = !registered() && !context_.pace.gate().is_calm() && now < excused_until_;
   if (excused) excused_until_ = std::min(excused_until_, now + kLongestExcuse);
   if (context_.network.online() && !excused) {
     // One that has never worked is not worth a second try while there are others.

@@ -53,7 +53,6 @@ class Point {
     kWanted,
     kLeisurely,
     kUrgent,
-    kStarting,
     kVisited,
     kInUse
   };
@@ -117,11 +116,12 @@ class Point {
   Time dialled_at_{};
   Time registered_at_{};
   Time excused_until_ = Time::max();
-  int put_off_ = 0;
   int strikes_ = 0;
   // Since it was last registered, whether or not they were excused.
   int failed_dials_ = 0;
-  // In DialPace::dials.
+  // For a leisurely turn.
+  std::optional<UpkeepGate::Ticket> ticket_;
+  // For any later one, in DialPace::dials.
   std::optional<Turnstile::Turn> place_;
   Timer place_review_{context_.scheduler};
   Timer timer_;

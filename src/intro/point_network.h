@@ -28,10 +28,6 @@ class PointNetwork {
 
   // Whether the host itself can build circuits. While it cannot, no point is to blame.
   virtual bool online() const = 0;
-  // Whether its circuits queue or are refused. Then a failure says little, and repairs should wait.
-  virtual bool strained() const = 0;
-  // Whether a dial may begin now. While circuits are scarce, few may.
-  [[nodiscard]] virtual bool can_dial() = 0;
   // A relay that every node knows, picked by weight with no regard to guards, and none of `taken`.
   virtual std::optional<NodeId> pick(const std::vector<NodeId>& taken) = 0;
   // Whether the roster has it, and does not mark it down.

@@ -255,7 +255,7 @@ void PointSet::add(const NodeId& relay, Time ends) {
 Point::Turn PointSet::prompt_turn() const {
   if (has_streams()) return Point::Turn::kInUse;
   if (ever_visited_ && !is_unvisited()) return Point::Turn::kVisited;
-  return start_ ? Point::Turn::kStarting : Point::Turn::kUrgent;
+  return Point::Turn::kUrgent;
 }
 
 // One working point is enough for a quiet service, so only that one is urgent.
@@ -306,7 +306,7 @@ bool PointSet::is_worth_gathering() const {
   const auto is_coming = [](const Entry& entry) {
     return entry.point.hopeful() && !entry.point.ever_registered();
   };
-  return context_.network.strained() && (start_ || working(listed_) > 0) &&
+  return !context_.pace.gate().is_calm() && (start_ || working(listed_) > 0) &&
          std::ranges::any_of(points_, is_coming);
 }
 

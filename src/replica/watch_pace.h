@@ -16,8 +16,8 @@ class WatchPace {
   // It is told whether the turn was brought forward.
   using Watcher = std::function<void(bool hurried)>;
 
-  WatchPace(Scheduler& scheduler, std::function<bool()> is_calm)
-      : scheduler_(scheduler), work_(scheduler, {64, 256}, std::move(is_calm)), next_(scheduler) {}
+  WatchPace(Scheduler& scheduler, const UpkeepGate& gate)
+      : scheduler_(scheduler), work_(scheduler, {64, 256}, gate), next_(scheduler) {}
 
   // It leaves the line if it is destroyed.
   void line_up(const std::shared_ptr<Watcher>& watcher);

@@ -86,6 +86,9 @@ Host::Host(Loop& loop, const Options& options)
   origin_.on_vanguard_timed = [this](Colour colour, Duration further) {
     upkeep_.at(static_cast<std::size_t>(colour)).admission.reached_vanguard(further);
   };
+  origin_.on_middle_timed = [this](Colour colour, Duration taken) {
+    upkeep_.at(static_cast<std::size_t>(colour)).gate.note_stem(taken);
+  };
   origin_.on_colour_ready = [this](Colour colour) {
     for (auto& [name, entry] : services_) {
       if (colour_of(entry.service->key()) == colour) entry.service->wake();

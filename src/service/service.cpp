@@ -367,10 +367,8 @@ void Service::note_return(Duration absence) {
 void Service::audit_later() {
   audit_.start(origin_.random().between(0s, upkeep_.pace.spread()), [this] {
     const std::size_t seats = origin_.roster()->parameters().most_seats();
-    audit_.start_at(upkeep_.pace.leisurely(origin_.loop().now(), seats), [this, seats] {
-      // Each call asks one that has not been asked.
-      for (std::size_t asked = 0; asked < seats; ++asked) publisher_.audit_one();
-    });
+    // Each call asks one that has not been asked.
+    for (std::size_t asked = 0; asked < seats; ++asked) publisher_.audit_one();
   });
 }
 

@@ -17,16 +17,17 @@ namespace lh {
 // shows.
 struct Upkeep {
   Upkeep(Origin& origin, RosterRings& rings, Colour colour)
-      : publishers(origin.loop(), origin.random(), rings),
-        pace(origin.loop()),
+      : gate(origin.loop(), [&origin, colour] { return origin.strained(colour); }),
+        publishers(origin.loop(), origin.random(), rings, gate),
+        pace(origin.loop(), gate),
         admission(origin.loop()),
-        watch(origin.loop(), [this] { return publishers.is_calm(); }) {
-    pace.is_calm = publishers.is_calm = [&origin, colour] { return !origin.strained(colour); };
+        watch(origin.loop(), gate) {
     publishers.settled = [&origin] {
       return origin.follows_lazily() ? &origin.settled() : nullptr;
     };
     pace.spread = [&origin] { return idle_spread(origin.settled()) * 5 / 2; };
   }
+  UpkeepGate gate;
   PublisherPool publishers;
   DialPace pace;
   Admission admission;

@@ -292,6 +292,22 @@ TEST(Publisher, PicksItsOwnMomentBeforeRollover) {
   EXPECT_THAT(by_third, testing::Each(testing::Gt(10)));
 }
 
+TEST(Publisher, InALongPeriodUsesMostOfTheAllowanceToo) {
+  std::array<int, 3> by_third{};
+  for (std::uint64_t seed = 0; seed < 60; ++seed) {
+    Scene scene({.seed = seed, .period = 600s, .into_period = 298s, .only_service_arcs = true});
+    scene.published();
+    const Period coming = next(scene.period());
+    scene.announce(coming);
+    scene.teach_all();
+    const Time start = scene.scheduler.now();
+    while (scene.publisher()->revision(coming) == 0) scene.run(1s);
+    ASSERT_LT(scene.scheduler.wall(), scene.calendar().start(coming) - 36s);
+    ++by_third.at((scene.scheduler.now() - start) / 89s);
+  }
+  EXPECT_THAT(by_third, testing::Each(testing::Gt(10)));
+}
+
 TEST(Publisher, ARevisionAskedForAcrossARolloverIsNotAnotherHostsOldOne) {
   Scene scene({.period = 60s, .into_period = 27s});
   scene.rivals_suffice = true;
@@ -322,10 +338,42 @@ TEST(Publisher, DoesNotAuditEachTimeTheNetworkSeemsToComeBack) {
   EXPECT_EQ(scene.sent[Kind::kAudit], 1U);
 }
 
+TEST(Publisher, AuditsNoPeriodBeforeItBegins) {
+  Scene scene({.period = 1h, .into_period = 29min, .only_service_arcs = true});
+  scene.published();
+  const Period coming = next(scene.period());
+  scene.announce(coming);
+  while (scene.publisher()->revision(coming) == 0) scene.run_signed(10s);
+  const auto audits_when_hurried = [&] {
+    scene.run_signed(5s);
+    scene.sent.clear();
+    scene.publisher()->retry();
+    scene.run(1s);
+    return scene.sent[Kind::kAudit];
+  };
+  EXPECT_EQ(audits_when_hurried(), 1U);
+  scene.run_signed(scene.calendar().start(coming) - scene.scheduler.wall() + 5min);
+  EXPECT_EQ(audits_when_hurried(), 2U);
+}
+
+TEST(Publisher, ACopyBeyondTheQuorumWaitsAtTheGateOnlyWhileThereIsOne) {
+  Scene scene({.only_service_arcs = true});
+  scene.published();
+  const UpkeepGate::Ticket long_job(scene.gate, UpkeepGate::Job::kCheck, 1'000'000, [] {});
+  const auto seats = scene.seats();
+  scene.remove(seats[0]);
+  scene.run_signed(10s);
+  EXPECT_EQ(scene.sent[Kind::kPut], 7U);
+  scene.kill(seats[1]);
+  scene.kill(seats[2]);
+  scene.run_signed(10s);
+  EXPECT_EQ(scene.publisher()->status().trouble, "");
+}
+
 // Services on one host, which lets two descriptors out at once.
 struct Host {
   Host(Scene& scene, int services)
-      : pool(scene.scheduler, scene.random, scene.rings(scene.service), 2) {
+      : pool(scene.scheduler, scene.random, scene.rings(scene.service), scene.gate, 2) {
     for (int i = 0; i < services; ++i) {
       const IdentityKey key(scene.random.draw<Secret>());
       publishers
@@ -407,6 +455,7 @@ TEST(PublisherPool, AServiceThatNobodyCanFindGoesBeforeOthersRevisions) {
 
 TEST(PublisherPool, RetriesDoNotPileUpOnANetworkThatIsTooSlowToAnswer) {
   Scene scene;
+  scene.strained = true;
   scene.fate = [](const World::Message&) { return World::Fate{.there = 1h}; };
   const Host host(scene, 40);
   scene.run_signed(2min);
@@ -415,6 +464,7 @@ TEST(PublisherPool, RetriesDoNotPileUpOnANetworkThatIsTooSlowToAnswer) {
   // Four at a time, each given up after 10 s.
   EXPECT_EQ(scene.sent[Kind::kPut], 24U);
 
+  scene.strained = false;
   scene.fate = [](const World::Message&) { return World::Fate{}; };
   scene.run_signed(20s);
   for (const Publisher& publisher : host.publishers) {
@@ -446,7 +496,7 @@ TEST(Publisher, PaysOneSeatsLargeTollOnlyIfItCannotDoWithoutThatSeat) {
     }
     bool paid = false;
     const auto courier = [&] { return std::make_unique<TollGate>(scene, seats[0], paid); };
-    PublisherPool pool(scene.scheduler, scene.random, scene.rings(scene.service));
+    PublisherPool pool(scene.scheduler, scene.random, scene.rings(scene.service), scene.gate);
     Publisher publisher(pool, {scene.identity.public_key(),
                                [&](Period period) { return scene.delegation(period); }, courier});
     publisher.set_contents({});

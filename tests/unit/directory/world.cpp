@@ -24,6 +24,7 @@ World::World(const Options& options)
   rosters_.push_back(std::make_shared<Roster>(RosterState{.parameters = network_.parameters}));
   std::vector<wire::Change> listings;
   listings.emplace_back(wire::SetParameter{kStartOfFixes, kAtFounding});
+  listings.emplace_back(wire::SetParameter{kStartOfSteady, kAtFounding});
   for (Node relay = 0; relay < options.relays; ++relay) {
     Machine& machine = nodes_[relay];
     nodes_[twin_of(relay)].id = machine.id = random.draw<NodeId>();
@@ -44,7 +45,7 @@ World::World(const Options& options)
   for (Node relay = 0; relay < options.relays; ++relay) start_relay(relay, 0);
   for (Node node = service; node <= client; ++node) start_view(node, 0);
   for (const Node host : {service, other_host}) {
-    hosts_[host - service].pool = std::make_unique<PublisherPool>(scheduler, random, rings(host));
+    hosts_[host - service].pool = std::make_unique<PublisherPool>(scheduler, random, rings(host), gate);
   }
   tick(1);
   run(100ms);
@@ -199,7 +200,7 @@ void World::publish(Node host) {
 void World::reboot_host(std::size_t roster) {
   hosts_[0].pool.reset();
   start_view(service, roster);
-  hosts_[0].pool = std::make_unique<PublisherPool>(scheduler, random, rings(service));
+  hosts_[0].pool = std::make_unique<PublisherPool>(scheduler, random, rings(service), gate);
 }
 
 void World::kill_host(Node host) {

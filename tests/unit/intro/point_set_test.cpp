@@ -170,7 +170,7 @@ TEST_F(PointSetTest, ServicesWithStreamsAreMendedFirstAndThenThoseLatelyVisited)
     for (int i = 0; i < 3000 && mended(group) < std::ssize(group); ++i) world_.clock.advance(10ms);
     EXPECT_EQ(mended(group), std::ssize(group));
   };
-  world_.pace.is_calm = [] { return false; };
+  world_.host_strained = true;
   for (const NodeId& relay : world_.dialled) world_.cut(relay);
   world_.clock.advance(kOneWay + 10ms);
   ASSERT_EQ(mended(in_use), 0);
@@ -278,27 +278,6 @@ TEST_F(PointSetTest, InAStrainedNetworkAFailedDialCostsNoPointAndNoDescriptor) {
   EXPECT_EQ(service_.revisions, 1U);
 }
 
-TEST_F(PointSetTest, RepairsWaitForCircuitsThatCanBeSpared) {
-  world_.clock.advance(1min);
-  world_.circuits_scarce = true;
-  const std::size_t before = world_.dials;
-  cut_all();
-  world_.clock.advance(1min);
-  EXPECT_EQ(world_.dials, before);
-  world_.circuits_scarce = false;
-  world_.clock.advance(1s);
-  EXPECT_GT(working(), 0U);
-  world_.clock.advance(5s);
-  EXPECT_EQ(working(), 3U);
-  EXPECT_EQ(service_.revisions, 1U);
-}
-
-TEST_F(PointSetTest, ANewServiceGetsItsFirstPointsThoughCircuitsAreScarce) {
-  world_.circuits_scarce = true;
-  world_.clock.advance(1s);
-  EXPECT_EQ(working(), 3U);
-}
-
 TEST_F(PointSetTest, StrainThatNeverEndsDoesNotExcuseAPointForEver) {
   world_.clock.advance(1min);
   world_.host_strained = true;
@@ -312,15 +291,27 @@ TEST_F(PointSetTest, StrainThatNeverEndsDoesNotExcuseAPointForEver) {
   EXPECT_EQ(working(), 3U);
 }
 
-TEST_F(PointSetTest, ANewPointThatNobodyWaitsForIsPutOffByStrainButNotForEver) {
+TEST_F(PointSetTest, UnderStrainSparePointsComeBackAtATrickleAndFirstPointsAtOnce) {
+  std::vector<FakeService*> quiet;
+  while (quiet.size() < 100) quiet.push_back(&world_.add_service());
+  const auto all_working = [&] {
+    std::size_t sum = 0;
+    for (const FakeService* it : quiet) sum += it->points.working(it->points.listed());
+    return sum;
+  };
   world_.clock.advance(1min);
   world_.host_strained = true;
-  world_.marked_down.insert(first_relay());
-  service_.points.review_soon();
+  for (int stem = 0; stem < 10; ++stem) {
+    world_.gate.note_stem(150ms);
+    world_.clock.advance(1s);
+  }
+  for (const NodeId& relay : world_.dialled) world_.cut(relay);
   world_.clock.advance(1min);
-  EXPECT_EQ(working(), 2U);
-  world_.clock.advance(2min);
-  EXPECT_EQ(working(), 3U);
+  EXPECT_GT(all_working(), 100U);
+  EXPECT_LT(all_working(), 140U);
+  world_.host_strained = false;
+  world_.clock.advance(1min);
+  EXPECT_EQ(all_working(), 300U);
 }
 
 TEST_F(PointSetTest, ASilentPointIsReplacedWhenItIsMarkedDownHoweverOften) {

@@ -109,7 +109,6 @@ struct World::Visitor {
 };
 
 World::World(std::uint64_t seed, std::size_t relays) : random(seed) {
-  pace.is_calm = [this] { return !host_strained; };
   const auto offload = [this](const Task& work, Task done) {
     work();
     clock.defer(std::move(done));

@@ -73,8 +73,6 @@ class World final : public PointNetwork {
   explicit World(std::uint64_t seed, std::size_t relays = 24);
   ~World() override;
 
-  bool strained() const override { return host_strained; }
-  bool can_dial() override { return !circuits_scarce; }
   bool online() const override { return host_online; }
   std::optional<NodeId> pick(const std::vector<NodeId>& taken) override;
   std::uint32_t relay_weight = 12'500;
@@ -95,7 +93,8 @@ class World final : public PointNetwork {
   ManualScheduler clock;
   Random random;
   Admission admission{clock};
-  DialPace pace{clock};
+  UpkeepGate gate{clock, [this] { return host_strained; }};
+  DialPace pace{clock, gate};
 
   // What a join costs of the host's scarcest resource, which serves one at a time.
   Duration join_cost = 500us;
@@ -108,7 +107,6 @@ class World final : public PointNetwork {
   Duration relay_delay{};
   bool host_online = true;
   bool host_strained = false;
-  bool circuits_scarce = false;
   // Nothing that the host sends arrives.
   bool host_frozen = false;
   std::set<NodeId> dead;

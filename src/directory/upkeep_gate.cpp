@@ -1,0 +1,115 @@
+#include "directory/upkeep_gate.h"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <utility>
+
+namespace lh {
+namespace {
+
+// No one slow or hostile relay moves the median of so many.
+constexpr std::size_t kSamples = 7;
+// A median with no newer sample than this shows nothing.
+constexpr Duration kSampleLasts = 20s;
+// Over three links. Guards begin to turn visits away at more than this on one.
+constexpr Duration kQueue = 60ms;
+// A baseline is of a mean of so many. It follows a fall at once, and a rise in about this time.
+constexpr int kValuesInMean = 32;
+constexpr Duration kRise = 10min;
+
+// Circuits a second.
+constexpr double kLeastRate = 0.2;
+constexpr double kFirstRate = 25;
+constexpr double kMostRate = 500;
+// What each second multiplies the rate by.
+constexpr double kCut = 0.25;
+constexpr double kGrowth = 1.15;
+// So many seconds of the rate are saved up, but no more than a host with twenty services needs.
+constexpr double kBurstSeconds = 2.5;
+constexpr double kMostTokens = 64;
+// Between looks at the network, while jobs wait.
+constexpr Duration kLongestStep = 1s;
+
+}  // namespace
+
+UpkeepGate::Ticket::Ticket(UpkeepGate& gate, Job job, std::size_t circuits, Task begin)
+    : gate_(gate), circuits_(circuits), begin_(std::move(begin)) {
+  gate.refill();
+  place_ = gate.waiting_.emplace(job, this);
+  if (!gate.admit_.running()) gate.admit_.start(0s, [&gate] { gate.admit(); });
+}
+
+UpkeepGate::Ticket::~Ticket() {
+  if (place_) gate_.waiting_.erase(*place_);
+}
+
+UpkeepGate::UpkeepGate(Scheduler& scheduler, std::function<bool()> is_strained)
+    : scheduler_(scheduler),
+      is_strained_(std::move(is_strained)),
+      rate_(kFirstRate),
+      tokens_(kMostTokens),
+      refilled_(scheduler.now()),
+      admit_(scheduler) {}
+
+void UpkeepGate::Baseline::add(Duration value, Duration since_last) {
+  const bool is_learning = count_ < kValuesInMean;
+  if (is_learning) ++count_;
+  mean_ += (value - mean_) / count_;
+  const double rise = is_learning ? 1 : std::min(in_seconds(since_last) / in_seconds(kRise), 1.0);
+  least_ = std::min(mean_, least_ + scaled(mean_ - least_, rise));
+}
+
+void UpkeepGate::note_stem(Duration taken) {
+  refill();
+  const Time now = scheduler_.now();
+  samples_.push_front({now, taken});
+  if (samples_.size() < kSamples) return;
+  samples_.resize(kSamples);
+  const Duration since_last = now - samples_[1].at;
+  const Duration middle = median();
+  usual_.add(middle, since_last);
+  deviation_.add(std::chrono::abs(taken - middle), since_last);
+}
+
+Duration UpkeepGate::median() const {
+  std::array<Duration, kSamples> times{};
+  std::ranges::transform(samples_, times.begin(), &Sample::taken);
+  std::ranges::sort(times);
+  return times[kSamples / 2];
+}
+
+bool UpkeepGate::has_queue() const {
+  if (!is_calm()) return true;
+  // Paths differ in length, so a few long ones in a row must not pass for a queue.
+  return samples_.size() == kSamples && scheduler_.now() < samples_.front().at + kSampleLasts &&
+         median() > usual_.value() + std::max(kQueue, deviation_.value() * 5 / 2);
+}
+
+void UpkeepGate::refill() {
+  const Time now = scheduler_.now();
+  const double seconds = in_seconds(now - std::exchange(refilled_, now));
+  // A queue is known only of the present, and after a long rest the network is presumed calm.
+  const double queued = has_queue() ? std::min(seconds, in_seconds(kLongestStep)) : 0;
+  // Only a rate that is in use has been shown to fit.
+  rate_ = std::min(rate_ * std::pow(kGrowth, seconds - queued), waiting_.empty() ? kFirstRate : kMostRate);
+  rate_ = std::max(rate_ * std::pow(kCut, queued), kLeastRate);
+  tokens_ = std::min(tokens_ + rate_ * seconds, std::clamp(rate_ * kBurstSeconds, 1.0, kMostTokens));
+}
+
+void UpkeepGate::admit() {
+  if (waiting_.empty()) return;
+  refill();
+  if (tokens_ < 1) {
+    const Duration wait = std::clamp<Duration>(scaled(1s, (1 - tokens_) / rate_), 1ms, kLongestStep);
+    return admit_.start(wait, [this] { admit(); });
+  }
+  Ticket& ticket = *waiting_.begin()->second;
+  waiting_.erase(waiting_.begin());
+  ticket.place_.reset();
+  tokens_ -= static_cast<double>(ticket.circuits_);
+  admit_.start(0s, [this] { admit(); });
+  std::exchange(ticket.begin_, nullptr)();
+}
+
+}  // namespace lh
