@@ -79,6 +79,27 @@ Publication::Publication(const PublicationContext& context, Bytes descriptor)
   step_soon();
 }
 
+std::optional<SavedPublication> Publication::saved() const {
+  if (!acknowledgement_) return std::nullopt;
+  SavedPublication saved{descriptor_};
+  for (const Holder& one : holders_) {
+    if (counts(one)) saved.holders.push_back(one.id);
+  }
+  return saved;
+}
+
+// As after an outage, it takes its holders to have kept it.
+void Publication::resume(const std::vector<NodeId>& holders) {
+  follow_roster();
+  if (!seating_.binding) return;
+  for (const NodeId& id : holders) {
+    if (seating_.has(id)) holder(id).holding = {{true, seating_.generation, true}, digest_};
+  }
+  acknowledgement_ = {seating_.arc.ring.period, seating_.arc.index, precedence_.revision, digest_,
+                      holders};
+  landed_ = settled_ = true;
+}
+
 void Publication::review() {
   if (!acknowledgement_) return step_soon();
   if (review_.running()) return;

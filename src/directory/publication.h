@@ -24,6 +24,17 @@ struct Acknowledgement {
   Json json() const;
 };
 
+// An acknowledged descriptor, and the seats that were last known to hold it.
+struct SavedPublication {
+  Bytes descriptor;
+  std::vector<NodeId> holders;
+  LH_FIELDS(descriptor, holders)
+
+  Certificate certificate() const {
+    return parse_descriptor(descriptor).value_or(wire::Descriptor{}).certificate;
+  }
+};
+
 // What the publications of one service share.
 struct PublicationContext {
   Scheduler& scheduler;
@@ -44,6 +55,11 @@ struct PublicationContext {
 class Publication {
  public:
   Publication(const PublicationContext& context, Bytes descriptor);
+
+  // Nothing until it is acknowledged.
+  std::optional<SavedPublication> saved() const;
+  // Straight after it is made: it was acknowledged in an earlier run, and those seats had it.
+  void resume(const std::vector<NodeId>& holders);
 
   // The roster has changed. Once acknowledged it acts on that after a random wait, so that no relay
   // sees when an entry reached its host.

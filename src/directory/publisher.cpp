@@ -37,6 +37,34 @@ void Publisher::set_contents(DescriptorContents contents, Readers readers) {
   revise();
 }
 
+void Publisher::resume(const std::vector<SavedPublication>& saved, DescriptorContents contents) {
+  amend(std::move(contents), std::nullopt);
+  for (const auto& [descriptor, holders] : saved) {
+    const auto parsed = parse_descriptor(descriptor);
+    if (!parsed || !context_.rings.view().in_season(parsed->certificate.period)) continue;
+    const Period period = parsed->certificate.period;
+    Volume& volume = volumes_.try_emplace(period, context_.scheduler).first->second;
+    volume.revision = parsed->revision;
+    volume.held = count_of(volume.revision);
+    send(period, volume, descriptor);
+    volume.publication->resume(holders);
+  }
+  review();
+}
+
+std::vector<SavedPublication> Publisher::saved() const {
+  std::vector<SavedPublication> all;
+  for (const auto& [period, volume] : volumes_) {
+    auto saved = volume.publication ? volume.publication->saved() : std::nullopt;
+    if (saved) {
+      all.push_back(std::move(*saved));
+    } else if (period == current_period()) {
+      return {};
+    }
+  }
+  return all;
+}
+
 void Publisher::amend(DescriptorContents contents, Readers readers) {
   contents_ = std::move(contents);
   readers_ = std::move(readers);
@@ -259,6 +287,7 @@ void Publisher::report() {
   waiters_.erase(waiters_.begin(), undecided);
   if (!waiters_.empty()) report_.start_at(waiters_.front().deadline, [this] { report(); });
 
+  on_progress();
   const auto alive = lifetime_.watch();
   if (const Status now = status(); std::exchange(reported_, now) != now) on_status();
   for (const Waiter& waiter : ended) {

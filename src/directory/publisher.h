@@ -7,9 +7,8 @@
 
 namespace lh {
 
-// Keeps one service's descriptors published, for every period that is due. It stores nothing: after
-// a restart it learns the last revision from the directories. Idle, it takes about 5 KiB for one
-// period.
+// Keeps one service's descriptors published, for every period that is due. Unless it is resumed, it
+// learns the last revision from the directories. Idle, it takes about 5 KiB for one period.
 class Publisher {
  public:
   struct Options {
@@ -50,6 +49,11 @@ class Publisher {
 
   // Starts publishing, or publishes a new revision.
   void set_contents(DescriptorContents contents, Readers readers = std::nullopt);
+  // In place of the first `set_contents`, for a public service whose descriptors say that already.
+  void resume(const std::vector<SavedPublication>& saved, DescriptorContents contents);
+  // Those that are acknowledged, oldest period first. Empty unless the present period's is.
+  std::vector<SavedPublication> saved() const;
+  const PublicationContext& context() const { return context_; }
   // For the next revision, whenever that comes.
   void amend(DescriptorContents contents, Readers readers);
   // A lookup has found that revision, and its contents have been merged. A first descriptor of that
@@ -73,6 +77,8 @@ class Publisher {
   std::vector<Acknowledgement> acknowledgements() const;
   // The status has changed.
   Callback<> on_status;
+  // `saved` may have changed. The handler must not destroy the publisher.
+  Callback<> on_progress;
 
  private:
   // One period's descriptor.

@@ -17,8 +17,8 @@ struct Leeway {
   std::chrono::milliseconds ahead;
 };
 
-// What a descriptor lists for one point, and all that has been accepted under it. It is never
-// stored, so a key cannot outlive its replay memory. At a seat the key is the period's, and hellos
+// What a descriptor lists for one point, and all that has been accepted under it. Only a restart
+// lets a key outlive its replay memory: see SavedService. At a seat the key is the period's, and hellos
 // expire instead.
 struct PointKey {
   wire::IntroToken token;

@@ -18,6 +18,13 @@ struct PointContext {
   std::size_t replay_limit = ReplayMemory::kDefaultLimit;
 };
 
+// All that it takes to register a point again, with the same token and key.
+struct PointSecrets {
+  Secret registration;
+  Secret signer;
+  LH_FIELDS(registration, signer)
+};
+
 // One introduction point: a relay, a token and a key. It registers again whenever its circuit
 // breaks, which needs no new descriptor: at once the first time, and then ever more slowly.
 class Point {
@@ -26,12 +33,17 @@ class Point {
   static constexpr Duration kLeastLeeway = 90s;
   static constexpr Duration kMostLeeway = 120s;
 
-  Point(const PointContext& context, const NodeId& relay);
+  // With `secrets`, it is one that an earlier run has registered.
+  Point(const PointContext& context, const NodeId& relay, const std::optional<PointSecrets>& secrets);
   // At a seat of the delegation's key. No descriptor lists it.
   Point(const PointContext& context, const NodeId& relay, const Delegation& delegation,
         Revision revision);
 
   const NodeId& relay() const { return relay_; }
+  // Not at a seat.
+  PointSecrets secrets() const {
+    return {std::get<wire::Register>(registration_).secret, early_keys_->signer_seed()};
+  }
   ListedPoint listing() const { return {relay_, key_->token, key_->key.public_key()}; }
   bool registered() const { return desk_ != nullptr; }
   // Registered, and the relay has not said that it cannot hear the host.

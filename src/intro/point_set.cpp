@@ -43,10 +43,42 @@ constexpr Duration kCalmFor = 30min;
 
 PointSet::PointSet(const PointContext& context, std::size_t most)
     : context_(context), most_(most), review_(context.scheduler), gather_(context.scheduler) {
-  start_.emplace(context.pace.starts(), false, [this] {
+  start_afresh();
+}
+
+void PointSet::start_afresh() {
+  clear();
+  start_.emplace(context_.pace.starts(), false, [this] {
     begun_ = context_.scheduler.now();
     review_soon();
   });
+}
+
+std::vector<SavedPoint> PointSet::saved() const {
+  std::vector<SavedPoint> all;
+  for (const Entry& entry : points_) {
+    if (std::ranges::count(listed_, entry.point.listing()) == 0) continue;
+    if (entry.disclosed) return {};
+    // To the hour, so that it is the same each time.
+    const auto ends = context_.scheduler.wall() + (entry.ends - context_.scheduler.now());
+    all.push_back({entry.point.relay(), entry.point.secrets(), std::chrono::floor<std::chrono::hours>(ends)});
+  }
+  return all.size() == listed_.size() ? all : std::vector<SavedPoint>();
+}
+
+void PointSet::restore(const std::vector<SavedPoint>& saved) {
+  const Time now = context_.scheduler.now();
+  start_.reset();
+  begun_ = now;
+  for (const auto& [relay, secrets, ends] : saved) {
+    add(relay, now + std::min<Duration>(ends - context_.scheduler.wall(), kLongestTerm), secrets);
+    listed_.push_back(points_.back().point.listing());
+  }
+  if (saved.size() > kUsualPoints) {
+    wanted_ = saved.size();
+    load_seen_ = now;
+  }
+  review_soon();
 }
 
 void PointSet::review_soon() {
@@ -82,6 +114,10 @@ void PointSet::withdraw() {
 
 void PointSet::close() {
   withdraw();
+  clear();
+}
+
+void PointSet::clear() {
   start_.reset();
   begun_.reset();
   gather_.stop();
@@ -243,8 +279,8 @@ void PointSet::fill() {
   }
 }
 
-void PointSet::add(const NodeId& relay, Time ends) {
-  Point& point = points_.emplace_back(context_, relay, ends).point;
+void PointSet::add(const NodeId& relay, Time ends, const std::optional<PointSecrets>& secrets) {
+  Point& point = points_.emplace_back(context_, relay, ends, secrets).point;
   if (withdrawn_) point.withdraw();
   point.on_change = [this] { review_soon(); };
   point.on_introductions = [this, &point](std::size_t count) { weigh_load(count, point); };

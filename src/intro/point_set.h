@@ -8,6 +8,14 @@
 
 namespace lh {
 
+struct SavedPoint {
+  NodeId relay;
+  PointSecrets secrets;
+  // Of its term, by the machine's clock.
+  WallTime ends;
+  LH_FIELDS(relay, secrets, ends)
+};
+
 // Keeps one service's introduction points: three, and more under load. It replaces those that die,
 // and retires a key before its replay memory fills, keeping the old one open while the new spreads.
 //
@@ -21,6 +29,13 @@ class PointSet {
 
   // It never lists more than `most`.
   PointSet(const PointContext& context, std::size_t most);
+
+  // Those that are listed. Empty while one of them is retired.
+  std::vector<SavedPoint> saved() const;
+  // Straight after it is made: it lists those at once, and registers them again.
+  void restore(const std::vector<SavedPoint>& saved);
+  // Gives up every point, and begins again as a new service does.
+  void start_afresh();
 
   // The roster has changed.
   void review_soon();
@@ -54,8 +69,8 @@ class PointSet {
 
  private:
   struct Entry {
-    Entry(const PointContext& context, const NodeId& relay, Time end)
-        : point(context, relay), ends(end) {}
+    Entry(const PointContext& context, const NodeId& relay, Time end, const std::optional<PointSecrets>& secrets)
+        : point(context, relay, secrets), ends(end) {}
     bool down() const { return down_since != Time::max(); }
     Point point;
     // When it is due to be retired or, once it is, to be closed.
@@ -66,6 +81,7 @@ class PointSet {
   };
   using Entries = std::list<Entry>;
 
+  void clear();
   void review();
   bool is_unvisited() const;
   Time next_calm_review() const;
@@ -74,7 +90,7 @@ class PointSet {
   void retire_worn();
   void retire(Entries::iterator entry);
   void fill();
-  void add(const NodeId& relay, Time ends);
+  void add(const NodeId& relay, Time ends, const std::optional<PointSecrets>& secrets = {});
   Point::Turn prompt_turn() const;
   void give_turns();
   void announce(bool waited);

@@ -62,6 +62,13 @@ void Membership::configure(const ServiceConfig& config) {
   decide();
 }
 
+void Membership::resume(const Instance& self) {
+  self_ = self;
+  changed_ = false;
+  note_listed();
+  note_looked(edition_, true);
+}
+
 void Membership::set_fitness(Fitness fitness) {
   if (fitness_ != Fitness::kLeaving) fitness_ = fitness;
   decide();
@@ -164,7 +171,10 @@ void Membership::doubt_earlier_runs() {
 bool Membership::merge(const DescriptorContents& shown) {
   for (const Instance& entry : shown.instances) {
     if (entry.id == self_.id) {
-      if (entry.expires && entry.version == self_.version) edit();
+      // The run that it has resumed may have gone further than it saved.
+      const bool is_ahead = entry.version > self_.version;
+      if (is_ahead) self_.version = entry.version;
+      if (is_ahead || (entry.expires && entry.version == self_.version)) edit();
     } else if (!dead_runs_.contains(entry.id)) {
       learn(entry);
     }

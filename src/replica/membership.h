@@ -60,6 +60,9 @@ class Membership {
   Membership(const InstanceId& id, const ServiceConfig& config,
              std::shared_ptr<ClientRecord> record);
 
+  // It is that instance of an earlier run, which the directories still list alone.
+  void resume(const Instance& self);
+
   // Changes of its own.
   void configure(const ServiceConfig& config);
   // Someone else has changed the record.

@@ -74,7 +74,7 @@ Host::Host(Loop& loop, const Options& options)
       rings_{rings_behind(origin_, Colour::kAmber), rings_behind(origin_, Colour::kBlue)},
       upkeep_{{{origin_, rings_.front(), Colour::kAmber}, {origin_, rings_.back(), Colour::kBlue}}},
       commons_{origin_, upkeep_, SessionCommons(loop, options.loop_commons),
-               options.points_at_seats, id_for(options, origin_.random())},
+               options.points_at_seats, id_for(options, origin_.random()), state_},
       on_trial_(options.on_trial),
       drain_(loop),
       reminder_(loop),
@@ -422,6 +422,7 @@ bool Host::remove(const std::string& name) {
     stored_clients_.erase(gone.key());
   }
   if (stores(gone.mapped().config)) {
+    commons_.saved.erase(gone.key());
     const Task forget = [state = state_, name = gone.key(), key = gone.mapped().service->key()] {
       Identity::forget_address(state, name, key);
     };

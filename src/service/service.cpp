@@ -89,13 +89,15 @@ Service::Service(HostCommons& commons, const Identity& identity, const ServiceCo
     const auto remember = [&](const Digest& knock, Period period) {
       return point.replays.remember(knock, period);
     };
-    return siblings_.answer_knock(point.token, remember, sealed);
+    return resumption_ ? std::nullopt : siblings_.answer_knock(point.token, remember, sealed);
   };
+  publisher_.on_progress = [this] { save(); };
   publisher_.on_status = [this] {
     keep_seat_points();
     check_reachable();
   };
   if (retirement()) shut();
+  restore(config);
   configure(identity, config);
 }
 
@@ -146,6 +148,7 @@ Publisher::Options Service::publishing() {
 
 void Service::configure(const Identity& identity, const ServiceConfig& config) {
   identity_ = identity;
+  follow_saving(config);
   membership_.configure(config);
   sessions_.set_ports(retirement() ? Ports() : config.ports, address_);
   // Each instance has its own replay memory, so a copy of early data could reach two backends.
@@ -206,6 +209,7 @@ bool Service::merge(const wire::Descriptor& shown) {
 }
 
 Reception::Duty Service::duty() {
+  if (resumption_) resumption_->hurry();
   if (!serving())
     return siblings_.is_leader_fresh() ? Reception::Duty::kStandBy : Reception::Duty::kHold;
   // So that it is renewed during the join.
@@ -249,6 +253,7 @@ void Service::follow_membership() {
   if (leader != nullptr && leader->confirmed == membership_.edition()) points_.note_published();
   const std::uint64_t version = membership_.record().version();
   if (std::exchange(clients_version_, version) != version) on_clients();
+  save();
   check_reachable();
 }
 
@@ -340,6 +345,12 @@ void Service::close_seat_points() {
 }
 
 void Service::follow_points() {
+  if (resumption_) {
+    if (points_.working(points_.listed()) > 0) resumption_->line_up();
+    // Visitors know of no new point until it is published.
+    if (!resumption_->lists(points_.listed())) resumption_->hurry();
+    return;
+  }
   const Time now = origin_.loop().now();
   membership_.set_points(points_.listed());
   if (!points_.listed().empty() && points_.working(points_.listed()) == 0) {
@@ -389,6 +400,7 @@ void Service::wake() {
 }
 
 void Service::publish(std::function<void(std::optional<Acknowledgement>)> done) {
+  if (resumption_) resumption_->hurry();
   // What it publishes then leads no visitor here.
   if (drains_alone()) return done(std::nullopt);
   publisher_.publish_now(std::move(done));

@@ -10,6 +10,7 @@
 #include "keys/identity.h"
 #include "replica/siblings.h"
 #include "service/reception.h"
+#include "service/resumption.h"
 
 namespace lh {
 
@@ -47,6 +48,9 @@ struct HostCommons {
   bool points_at_seats = false;
   // Stands for this state folder in the ids of its instances.
   Secret host_id;
+  // Empty if nothing is stored.
+  Path state;
+  SavedServices saved{origin.loop(), state, host_id};
 };
 
 // The machine's, until the network has confirmed its own.
@@ -177,6 +181,12 @@ class Service {
   void follow_publishing();
   void check_reachable();
   Json instances() const;
+  std::optional<Instance> instance_in(const SavedPublication& saved) const;
+  void restore(const ServiceConfig& config);
+  void follow_saving(const ServiceConfig& config);
+  void resume();
+  void start_afresh();
+  void save();
 
   HostCommons& commons_;
   Origin& origin_;
@@ -197,6 +207,10 @@ class Service {
   OriginNetwork network_;
   PointSet points_;
   Publisher publisher_;
+  // While it has saved points, and does not know whether it may be the saved instance.
+  std::optional<Resumption> resumption_;
+  // Its name, while its settings allow it to be saved.
+  std::optional<std::string> saved_as_;
   // Only while it serves alone, is public, and has published.
   std::optional<SeatPoints> seat_points_;
   // Until then a hello may be about that earlier points, here or at another host, have accepted.

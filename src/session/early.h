@@ -86,6 +86,7 @@ class EarlyKeys {
 
   // The key that the descriptor is to list for the point.
   DhKey intro_key() const { return link_key(signer_); }
+  Secret signer_seed() const { return signer_.seed(); }
   wire::EarlyKey offer(const wire::EarlyStamp& stamp);
   const wire::KeeperId& keeper() const { return keeper_; }
   Callback<> on_replaced;

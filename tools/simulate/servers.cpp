@@ -3,6 +3,7 @@
 #include "authority/authority.h"
 #include "base/error.h"
 #include "base/owned.h"
+#include "crypto/key_file.h"
 #include "hello_copier.h"
 #include "programs.h"
 #include "relay/relay.h"
@@ -121,11 +122,12 @@ class HostProgram final : public Program {
     const std::uint32_t rank = member_.services[place];
     const MachineGroup& group = cast_.scenario.machines[member_.group];
     const bool is_private = cast_.is_private(cast_.services[rank]);
+    // As an operator's is, or the host would store nothing of it.
+    if (!is_private) std::ignore = create_key(service_file(kState, service_name(rank)), kServiceKeyKind, cast_.services[rank].seed);
     Service& service =
         host_.add({.name = service_name(rank),
                    .ports = {{Cast::kServicePort, {site_}}},
                    .clients = is_private ? Readers(std::in_place) : std::nullopt,
-                   .key = is_private ? std::nullopt : std::optional(cast_.services[rank].seed),
                    .precedence = group.precedence,
                    .shared = group.shared || member_.node.sabotage.shares});
     if (cast_.services[rank].hosts.size() > 1)

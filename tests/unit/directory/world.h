@@ -192,6 +192,8 @@ class World {
 
   ManualScheduler scheduler;
   Random random;
+  bool strained = false;
+  UpkeepGate gate{scheduler, [this] { return strained; }};
   const Options options;
   const Node service;
   const Node other_host;

@@ -38,6 +38,8 @@ struct Node {
   Dice dice;
   std::map<std::string, File> files;
   std::map<std::string, Records> stores;
+  // How often its kernel has started anew. A killed process does not change that.
+  std::uint32_t boots = 0;
   // While it is off, nothing that it writes reaches its disk or a socket.
   bool on = true;
   Sabotage sabotage;

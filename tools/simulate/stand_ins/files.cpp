@@ -8,7 +8,10 @@
 namespace lh {
 
 std::optional<Bytes> read_file(const Path& path) {
-  const auto& files = sim::Acting::node().files;
+  const sim::Node& node = sim::Acting::node();
+  if (path == "/proc/sys/kernel/random/boot_id")
+    return copy_of(bytes_of(std::to_string(node.number) + "-" + std::to_string(node.boots)));
+  const auto& files = node.files;
   const auto found = files.find(path.string());
   return found != files.end() ? std::optional(found->second.content()) : std::nullopt;
 }

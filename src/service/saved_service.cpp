@@ -1,0 +1,73 @@
+#include "service/saved_service.h"
+
+#include <sys/stat.h>
+
+#include "base/error.h"
+#include "base/log.h"
+#include "wire/stored.h"
+
+namespace lh {
+namespace {
+
+// The last seats answer a moment after the quorum, and one write serves for all.
+constexpr Duration kGather = 500ms;
+
+Path file_of(const Path& state, const std::string& name) { return state / "points" / name; }
+
+std::optional<Digest> folder_mark(const Path& state, const Secret& host_id) {
+  try {
+    const auto boot = state.empty() ? std::nullopt : read_file("/proc/sys/kernel/random/boot_id");
+    if (!boot) return std::nullopt;
+    // A snapshot that is mounted beside its original differs only in its device.
+    struct stat facts {};
+    stat(state.c_str(), &facts);
+    return hash("folder mark", {*boot, host_id.bytes, wire::encode<std::uint64_t>(facts.st_dev)});
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
+}  // namespace
+
+SavedServices::SavedServices(Scheduler& scheduler, const Path& state, const Secret& host_id)
+    : scheduler_(scheduler), state_(state), mark_(folder_mark(state, host_id)) {}
+
+std::optional<SavedService> SavedServices::read(const std::string& name) {
+  if (!mark_) return std::nullopt;
+  try {
+    auto saved = wire::restore<SavedService>(file_of(state_, name));
+    if (!saved || saved->folder == mark_) return saved;
+  } catch (const Error& error) {
+    log::info("{}; that service starts afresh", error.what());
+  }
+  erase(name);
+  return std::nullopt;
+}
+
+void SavedServices::save(const std::string& name, SavedService service) {
+  service.folder = mark_.value_or(Digest());
+  want(name, wire::stored_form(service));
+}
+
+void SavedServices::want(const std::string& name, Bytes content) {
+  const Digest digest = hash("saved service", {content});
+  if (!mark_ || std::exchange(wanted_[name], digest) == digest) return;
+  unwritten_[name] = std::move(content);
+  if (!writer_) writer_.emplace(scheduler_).start(kGather, [this] { write_next(); });
+}
+
+void SavedServices::write_next() {
+  if (unwritten_.empty()) return writer_.reset();
+  auto next = unwritten_.extract(unwritten_.begin());
+  const Task write = [file = file_of(state_, next.key()), content = std::move(next.mapped())] {
+    if (content.empty()) return remove_file(file);
+    make_private_folder(file.parent_path());
+    replace_file(file, content);
+  };
+  run_on_disk(scheduler_, write, lifetime_.guard([this](const std::optional<std::string>& failure) {
+    if (failure) log::info("{}; that service's next start will be slower", *failure);
+    write_next();
+  }));
+}
+
+}  // namespace lh
