@@ -135,7 +135,8 @@ void Origin::update_pins() {
 
 void Origin::set_pins(const Pins& pins) {
   pins_ = pins;
-  if (!std::exchange(has_pins_, true) && options_.restarted) began_resting_ = guards_.rest_at_start();
+  if (!std::exchange(has_pins_, true) && options_.restarted)
+    began_resting_ = guards_.rest_at_start();
   on_pins_changed();
   review();
 }

@@ -43,7 +43,8 @@ void DescriptorCheck::take(const NodeId& seat, const std::optional<Bytes>& bytes
   const NodeId asked = seat;
   asking_.erase(asked);
   if (holding != nullptr && holding->digest == digest_) {
-    const bool is_sure = holding->standing.sure && holding->standing.generation >= seating_.generation;
+    const bool is_sure =
+        holding->standing.sure && holding->standing.generation >= seating_.generation;
     half_votes_ += is_sure ? 2 : 1;
     if (half_votes_ >= 2 * kWitnesses) return finish(true);
   } else if (holding != nullptr ? holding->standing.sure || holding->digest != Digest{}

@@ -152,7 +152,8 @@ void Publication::step() {
   }
   if (!has_quorum()) leave_gate();
   // No visitor depends on the seats of a period that has yet to begin.
-  if (now >= audit_at_ && !has_begun() && context_.rings.view().has_started(Capability::kSteady)) audit_at_ = Time::max();
+  if (now >= audit_at_ && !has_begun() && context_.rings.view().has_started(Capability::kSteady))
+    audit_at_ = Time::max();
   if (now >= audit_at_) audit();
   pay_tolls();
   acknowledge();
@@ -186,7 +187,8 @@ void Publication::leave_gate() {
 
 // Not while a request waits at the gate, or a long queue would collect one for every seat.
 void Publication::plan_audit() {
-  if (std::ranges::any_of(holders_, [](const Holder& one) { return one.ticket != nullptr; })) return;
+  if (std::ranges::any_of(holders_, [](const Holder& one) { return one.ticket != nullptr; }))
+    return;
   audit_at_ = context_.scheduler.now() + context_.random.between(audit_gap(), 2 * audit_gap());
 }
 

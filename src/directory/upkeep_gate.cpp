@@ -92,16 +92,19 @@ void UpkeepGate::refill() {
   // A queue is known only of the present, and after a long rest the network is presumed calm.
   const double queued = has_queue() ? std::min(seconds, in_seconds(kLongestStep)) : 0;
   // Only a rate that is in use has been shown to fit.
-  rate_ = std::min(rate_ * std::pow(kGrowth, seconds - queued), waiting_.empty() ? kFirstRate : kMostRate);
+  rate_ = std::min(rate_ * std::pow(kGrowth, seconds - queued),
+                   waiting_.empty() ? kFirstRate : kMostRate);
   rate_ = std::max(rate_ * std::pow(kCut, queued), kLeastRate);
-  tokens_ = std::min(tokens_ + rate_ * seconds, std::clamp(rate_ * kBurstSeconds, 1.0, kMostTokens));
+  tokens_ =
+      std::min(tokens_ + rate_ * seconds, std::clamp(rate_ * kBurstSeconds, 1.0, kMostTokens));
 }
 
 void UpkeepGate::admit() {
   if (waiting_.empty()) return;
   refill();
   if (tokens_ < 1) {
-    const Duration wait = std::clamp<Duration>(scaled(1s, (1 - tokens_) / rate_), 1ms, kLongestStep);
+    const Duration wait =
+        std::clamp<Duration>(scaled(1s, (1 - tokens_) / rate_), 1ms, kLongestStep);
     return admit_.start(wait, [this] { admit(); });
   }
   Ticket& ticket = *waiting_.begin()->second;

@@ -18,8 +18,8 @@ struct Leeway {
 };
 
 // What a descriptor lists for one point, and all that has been accepted under it. Only a restart
-// lets a key outlive its replay memory: see SavedService. At a seat the key is the period's, and hellos
-// expire instead.
+// lets a key outlive its replay memory: see SavedService. At a seat the key is the period's, and
+// hellos expire instead.
 struct PointKey {
   wire::IntroToken token;
   DhKey key;

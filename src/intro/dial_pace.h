@@ -11,7 +11,9 @@ namespace lh {
 class DialPace {
  public:
   DialPace(Scheduler& scheduler, UpkeepGate& gate)
-      : gate_(gate), starts_(scheduler, {kFirst, kMost}, gate), dials_(scheduler, {kFirst, kMost}, gate) {}
+      : gate_(gate),
+        starts_(scheduler, {kFirst, kMost}, gate),
+        dials_(scheduler, {kFirst, kMost}, gate) {}
 
   UpkeepGate& gate() const { return gate_; }
   // Over how long the points are mended that no visitor waits for. It grows with the network.

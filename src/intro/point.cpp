@@ -31,11 +31,14 @@ Turnstile::Rank rank_of(Point::Turn turn) {
 
 }  // namespace
 
-Point::Point(const PointContext& context, const NodeId& relay, const std::optional<PointSecrets>& secrets)
+Point::Point(const PointContext& context, const NodeId& relay,
+             const std::optional<PointSecrets>& secrets)
     : context_(context),
       relay_(relay),
-      registration_(wire::Register{secrets ? secrets->registration : Secret::generate(), Desk::kCalmCredit}),
-      early_keys_(std::make_shared<EarlyKeys>(context.scheduler, context.random, secrets ? secrets->signer : Secret::generate())),
+      registration_(
+          wire::Register{secrets ? secrets->registration : Secret::generate(), Desk::kCalmCredit}),
+      early_keys_(std::make_shared<EarlyKeys>(context.scheduler, context.random,
+                                              secrets ? secrets->signer : Secret::generate())),
       ever_registered_(secrets.has_value()),
       timer_(context.scheduler) {
   begin(wire::intro_token(relay, std::get<wire::Register>(registration_).secret), std::nullopt);

@@ -34,7 +34,8 @@ class Point {
   static constexpr Duration kMostLeeway = 120s;
 
   // With `secrets`, it is one that an earlier run has registered.
-  Point(const PointContext& context, const NodeId& relay, const std::optional<PointSecrets>& secrets);
+  Point(const PointContext& context, const NodeId& relay,
+        const std::optional<PointSecrets>& secrets);
   // At a seat of the delegation's key. No descriptor lists it.
   Point(const PointContext& context, const NodeId& relay, const Delegation& delegation,
         Revision revision);
@@ -60,14 +61,7 @@ class Point {
 
   // A point that needs a circuit says so by `on_change`, and dials once it is given a turn.
   // The last two are for a service that was lately visited, and one that has open streams.
-  enum class Turn : std::uint8_t {
-    kNone,
-    kWanted,
-    kLeisurely,
-    kUrgent,
-    kVisited,
-    kInUse
-  };
+  enum class Turn : std::uint8_t { kNone, kWanted, kLeisurely, kUrgent, kVisited, kInUse };
   Turn turn() const { return turn_; }
   // It does nothing unless the point is waiting, and for a later turn than this.
   void give_turn(Turn turn, Duration spread = 0s);

@@ -61,7 +61,8 @@ std::vector<SavedPoint> PointSet::saved() const {
     if (entry.disclosed) return {};
     // To the hour, so that it is the same each time.
     const auto ends = context_.scheduler.wall() + (entry.ends - context_.scheduler.now());
-    all.push_back({entry.point.relay(), entry.point.secrets(), std::chrono::floor<std::chrono::hours>(ends)});
+    all.push_back(
+        {entry.point.relay(), entry.point.secrets(), std::chrono::floor<std::chrono::hours>(ends)});
   }
   return all.size() == listed_.size() ? all : std::vector<SavedPoint>();
 }

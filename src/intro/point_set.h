@@ -69,7 +69,8 @@ class PointSet {
 
  private:
   struct Entry {
-    Entry(const PointContext& context, const NodeId& relay, Time end, const std::optional<PointSecrets>& secrets)
+    Entry(const PointContext& context, const NodeId& relay, Time end,
+          const std::optional<PointSecrets>& secrets)
         : point(context, relay, secrets), ends(end) {}
     bool down() const { return down_since != Time::max(); }
     Point point;

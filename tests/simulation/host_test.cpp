@@ -394,7 +394,10 @@ struct RestingHost : UnvisitedHost {
 };
 
 TEST_F(RestingHost, SeldomWakesAndStillLeavesASilentGuard) {
-  const Cost cost = cost_of(5min);
+  const std::uint64_t published = inside<Host>(host).descriptors_published();
+  Cost cost = cost_of(5min);
+  // Each service publishes ahead once, at a random moment, and that is no idle timer.
+  if (inside<Host>(host).descriptors_published() > published) cost = cost_of(5min);
   EXPECT_NEAR(cost.roster_cells, 13, 1);
   // Any timer that ran every 5 s would make as many by itself.
   EXPECT_LT(cost.wake_ups, cost.roster_cells + 60);

@@ -50,10 +50,9 @@ struct SavedPoints : testing::Test {
     EXPECT_TRUE(create_key(service_file(kState, "site"), kServiceKeyKind, seed));
   }
   void start(Member& member) const {
-    launch<Host>(member, {.network = cast.network,
-                          .state = kState,
-                          .services = {config},
-                          .points_at_seats = true});
+    launch<Host>(
+        member,
+        {.network = cast.network, .state = kState, .services = {config}, .points_at_seats = true});
   }
   void restart() {
     kill(host);

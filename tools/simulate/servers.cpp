@@ -123,13 +123,14 @@ class HostProgram final : public Program {
     const MachineGroup& group = cast_.scenario.machines[member_.group];
     const bool is_private = cast_.is_private(cast_.services[rank]);
     // As an operator's is, or the host would store nothing of it.
-    if (!is_private) std::ignore = create_key(service_file(kState, service_name(rank)), kServiceKeyKind, cast_.services[rank].seed);
-    Service& service =
-        host_.add({.name = service_name(rank),
-                   .ports = {{Cast::kServicePort, {site_}}},
-                   .clients = is_private ? Readers(std::in_place) : std::nullopt,
-                   .precedence = group.precedence,
-                   .shared = group.shared || member_.node.sabotage.shares});
+    if (!is_private)
+      std::ignore = create_key(service_file(kState, service_name(rank)), kServiceKeyKind,
+                               cast_.services[rank].seed);
+    Service& service = host_.add({.name = service_name(rank),
+                                  .ports = {{Cast::kServicePort, {site_}}},
+                                  .clients = is_private ? Readers(std::in_place) : std::nullopt,
+                                  .precedence = group.precedence,
+                                  .shared = group.shared || member_.node.sabotage.shares});
     if (cast_.services[rank].hosts.size() > 1)
       member_.history.runs.push_back({rank, loop_.now(), service.instance()});
     for (const Traffic& traffic : cast_.scenario.traffic) {

@@ -67,17 +67,18 @@ ClientsProgram::ClientsProgram(const Cast& cast, Member& member)
       member_(member),
       loop_(*member.process),
       dice_(~cast.fabric.options().seed + member.history.requests.size(), member.node.number),
-      options_{.origin =
-                   Origin::Options{.network = cast.network,
-                                   .state = member.clients == 1 ? kState : "",
-                                   .chain = std::make_shared<Chain>(cast.network),
-                                   .settled = std::make_shared<SettledRoster>(),
-                                   .solvers = make_solver(loop_),
-                                   .pass_solvers = std::make_shared<Workers>(
-                                       loop_, cast.scenario.machines[member.group].hardware.cores),
- .restarted = !member.history.out.empty() && member.history.out.back().first > Fabric::kStart},
-               .hello_in_lookup = cast.scenario.hello_in_lookup,
-               .budget = std::make_shared<SessionBudget>()},
+      options_{
+          .origin = Origin::Options{.network = cast.network,
+                                    .state = member.clients == 1 ? kState : "",
+                                    .chain = std::make_shared<Chain>(cast.network),
+                                    .settled = std::make_shared<SettledRoster>(),
+                                    .solvers = make_solver(loop_),
+                                    .pass_solvers = std::make_shared<Workers>(
+                                        loop_, cast.scenario.machines[member.group].hardware.cores),
+                                    .restarted = !member.history.out.empty() &&
+                                                 member.history.out.back().first > Fabric::kStart},
+          .hello_in_lookup = cast.scenario.hello_in_lookup,
+          .budget = std::make_shared<SessionBudget>()},
       clients_(member.clients) {
   // The first fetches the roster, which the others then share.
   const double place = dice_.share() / static_cast<double>(clients_.size());

@@ -45,7 +45,8 @@ World::World(const Options& options)
   for (Node relay = 0; relay < options.relays; ++relay) start_relay(relay, 0);
   for (Node node = service; node <= client; ++node) start_view(node, 0);
   for (const Node host : {service, other_host}) {
-    hosts_[host - service].pool = std::make_unique<PublisherPool>(scheduler, random, rings(host), gate);
+    hosts_[host - service].pool =
+        std::make_unique<PublisherPool>(scheduler, random, rings(host), gate);
   }
   tick(1);
   run(100ms);
