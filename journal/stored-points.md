@@ -1,0 +1,57 @@
+# A restart is an absence
+
+**The problem.** In `restart-packets` every node is away for 5 s, and 99% of visits were served only from 125 s after the return. Counts by cause showed two reasons.
+Each service started from nothing: a lookup, knocks at its dead run, three points and nine Puts, which is 700 packets where 140 do. And idle clients built 48,000 stems that nobody had asked for.
+
+[The trials](load_trials.patch), to 2cc9557f, kept a service's state in a global map and made no check. On a medium network they served 63% as it was, 80% with kept state, 83% with resting clients, and 97% with both.
+At full size 99% were served from 15 s, with no false error or failed fetch, against 113 and 2.
+
+## What each change gains
+
+*Medium* is `restart-packets` with 14 machines, 84 relays, 2,545 services and 9,500 clients, for 130 s. These are seed 1, one run each, and all but the first have [the gate](upkeep-that-yields.md).
+
+| Medium | Served | 99% from, after the return | False errors | Failed fetches |
+|---|---|---|---|---|
+| 0.4.1 | 65.0% | 85 s | 8 | 0 |
+| Resting clients | 87.0% | 55 s | 3 | 0 |
+| Saved points, and clients that dial at once | 12.6% | Never | 1,352 | 81 |
+| **Both** | 96.7% | 15 s | 0 | 0 |
+| Both, with spare points left to the gate and not spread | 97.1% | 15 s | 0 | 0 |
+
+The third row is worse than 0.4.1 because it also lacks that release's trial dial of 1 s, which the rest replaced. So nothing here measures saved points alone, and either kind of rest is needed to avoid a collapse.
+The last row is within the noise, so the spread stays.
+
+| `restart-packets`, seed 7001, not tuned on | Served | 99% from | False errors | Failed fetches | p99 from 45 s | Under 2 s from |
+|---|---|---|---|---|---|---|
+| 0.4.1 | 80.8% | 125 s | 97 | 2 | Over 1% failed | |
+| Now | 98.1% | 15 s | 0 | 0 | 2.7 s at most | 185 s |
+
+The p99 stays a little over 2 s, where the goal is 2 s from 45 s. A client that has rested builds no stem before its first visit, and in this scenario most visits are first ones.
+Untried: one stem for each colour when the rest ends, which would cost about a tenth of the packets for two minutes.
+
+The simulation's hosts used to be given their keys, and such a service stores nothing. They now read them from files, as an operator's does. Its clients share a process and store no guards, so they are told that they have restarted.
+
+## Decisions
+
+**A client that rests says `ready` at once.** To wait for the rest's end would hold up a guide's next step for two minutes, and to dial for the sake of that word would undo the gain. It has guards and a roster under 10 minutes old, which is all that an idle client with no link has.
+The price is that one which restarts with no network says `ready`, and is healthy until its rest ends or it is used. `status` says `resting`.
+
+**The check is two Audits, and not a lookup.** A host takes a stem for each seat, so its lookup costs five stems, and half of what publishing does. Two of the seats that held the descriptor cost two, and wait at the gate unless a visitor is held.
+That is no quorum. Another host's later descriptor can have missed both, if both were out then and are sure again without having copied it. But a start from nothing has always gone by one hint after 3 s, and a host that was only absent asks one seat.
+As after an absence, every seat is then audited. A seat that is not sure counts as half, since just after all relays restart none is, and to start afresh then would bring the whole cost back.
+
+**The instance is taken up only after the check.** Until then the process has a new id that nobody knows, answers no knock, and holds hellos. So starting afresh only drops the points, and a host that finds another in its place stands by as a newcomer does.
+
+**No clone can use the file.** The plan was to start afresh once a clone displaces a point. But a point cannot say why a circuit ended, an original mends spare points at leisure, and both would serve under one id meanwhile. Two that share an id ignore each other's knocks.
+So the file names the kernel's boot id, the folder's device and the host id, which has the inode. With the folder's lock, two live processes then never have the same points. The price is that a reboot starts afresh, as a power cut was always allowed to.
+A virtual machine that is forked with its memory is still one instance twice, as it was, and now stays so if both copies restart their processes.
+
+**Nothing waits for the disk.** A file that is old is found out by the check, so it needs no write ahead of a Put. One file for each host would be 2.6 MB at 2,000 services, rewritten for each publication. LMDB is not in the library, and keeps old pages.
+So each service has a file, and one write at most is ahead of a revocation's.
+
+**Replays.** Storing the memory of hellos would take a write for each visit. Without it, a point can replay each recorded hello once after a restart. The host then builds a circuit to a rendezvous point that knows no such cookie. No stream opens without the visitor's ephemeral key.
+Services with early data save nothing, and points at seats stay shut for five minutes, as after any restart.
+
+**Periods.** The file is used only in a period for which it has a descriptor, and the check asks about that period alone, on a stem for each seat. It is written only once `steady` has started, since points and seats can tell a resumed service from one of 0.4.1.
+
+**Tests.** `SavedPoints*.*` in `tests/simulation/saved_points_test.cpp`: a kill at every 50 ms of a publication, old, cut and missing files, a reboot, a clone, another host, changed settings, replayed hellos and rollovers.
