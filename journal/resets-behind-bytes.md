@@ -50,3 +50,4 @@ The last three were reasoned, and not built.
 - A flush through `run --publish` waits for as long as its visitor leaves the last answer of a reset connection unread, if that is more than the path holds.
 - A door still limits its wait for a *receipt*, but only once its bytes have left.
 - A host of 0.4.1 still drops what its backend has not taken when a Reset comes.
+- It did not leave less code: `src/` grew by 87 lines, with the lease's cure and the published port's. Four limits went, but a visitor's direction had had no such handling at all, and a blocked writer and a flush each need a way out.
