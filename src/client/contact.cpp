@@ -4,6 +4,7 @@
 
 #include "base/backoff.h"
 #include "directory/instances.h"
+#include "roster/parameters.h"
 
 namespace lh {
 namespace {
@@ -19,36 +20,46 @@ constexpr Duration kLongestSearchGap = 5min;
 // For the directories' word on the host's keys: two whole lookups.
 constexpr Duration kLongestHold = 25s;
 
-// It was found by a fast clock, and the owner need not have published for that period yet.
-bool is_premature(const Fetched& descriptor, const RosterView& view) {
-  return view.time_confirmed() &&
-         view.now() < view->calendar().publishing_deadline(descriptor.period);
+// One of a period that is still over an allowance away was found by a fast clock, and the owner need
+// not have published for that period yet.
+bool has_expired(const RosterView& view, Period period) {
+  const Calendar calendar = view->calendar();
+  return view.now() >= calendar.expiry(period) ||
+         (view.time_confirmed() && view.now() < calendar.publishing_deadline(period));
 }
 
-KeyWatch::Network directories_of(Visits& visits, const Visitor& visitor,
-                                 const std::optional<DhKey>& key) {
-  return {.port =
-              [&visits, visitor, &key](std::optional<Period> period) {
-                return visits.port_for_lookups(visitor, period, key);
-              },
-          .present =
-              [&visits] {
-                const RosterView& view = visits.origin().roster();
-                return view->calendar().period_at(view.now());
-              },
-          .has_expired =
-              [&visits](const Fetched& it) {
-                return !visits.unexpired(&it) || is_premature(it, visits.origin().roster());
-              }};
+// All that a session keeps of a descriptor. The cache has the whole.
+Fetched own_part(Fetched descriptor, const InstanceId& instance) {
+  descriptor.reading = DescriptorContents{{*find_instance(*descriptor.contents(), instance)}};
+  return descriptor;
 }
 
 }  // namespace
 
+KeyWatch::Network Contact::watched_network() {
+  const auto roster = [this]() -> const RosterView& { return visits_.origin().roster(); };
+  return {.port =
+              [this](std::optional<Period> period) {
+                return visits_.port_for_lookups(visitor_, period, client_key_);
+              },
+          .present = [roster] { return roster()->calendar().period_at(roster().now()); },
+          .has_expired = [roster](Period period) { return has_expired(roster(), period); },
+          .challenge =
+              [this, roster](Period period) {
+                if (!tunnel_ || !roster().has_started(Capability::kSteady)) return false;
+                tunnel_->challenge(period);
+                return true;
+              },
+          .has_old_hosts =
+              [roster] {
+                return !is_required(roster()->state(), Capability::kSteady, roster().now());
+              }};
+}
+
 Contact::Contact(Visits& visits, const Visitor& visitor)
     : visits_(visits),
       visitor_(visitor),
-      keys_(visits.origin().loop(), visits.origin().random(),
-            directories_of(visits, visitor, client_key_)),
+      keys_(visits.origin().loop(), visits.origin().random(), watched_network()),
       retry_(visits.origin().loop()) {
   keys_.in_use = [this] { return !calls_.empty() || streams() > 0; };
   keys_.on_change = [this] {
@@ -69,7 +80,7 @@ bool Contact::takes_calls() const {
 
 std::optional<Failure> Contact::failure_of(const Call& call) {
   if (call.held_ && !keys_.confirmed() &&
-      (keys_.unanswered() || now() - call.made_ >= kLongestHold)) {
+      (keys_.failures() > 1 || now() - call.made_ >= kLongestHold)) {
     const bool overloaded = visits_.origin().overloaded(other(colour_of(visitor_.service)));
     return Failure{overloaded ? Fault::kOverloaded : Fault::kNoQuorum, visits_.trouble()};
   }
@@ -128,10 +139,11 @@ void Contact::met(Meeting& meeting) {
   const std::uint16_t port = meeting.established.port;
   heard_ = now();
   instance_ = visit_->instance();
-  home_ = *visit_->descriptor();
+  const Fetched& descriptor = *visit_->descriptor();
+  home_ = own_part(descriptor, instance_);
   client_key_ = meeting.client_key;
-  note_instances(home_);
-  keys_.follow(home_, instance_);
+  note_instances(descriptor);
+  keys_.follow(descriptor, instance_);
   tunnel_ = visits_.open_session(visitor_.service, meeting);
   tunnel_->on_idle = [this] {
     second_visit_.reset();
@@ -140,6 +152,10 @@ void Contact::met(Meeting& meeting) {
   tunnel_->on_slow = [this] { seek_second_circuit(); };
   tunnel_->on_needs_circuit = [this] { resume(); };
   tunnel_->on_promise = [this](bool given) { answered(given); };
+  tunnel_->on_proof = [this](const wire::KeyProof& proof) {
+    if (keys_.awaits_proof(proof.certificate.period))
+      keys_.take_proof(visits_.proven_key(visitor_, proof, tunnel_->transcript()));
+  };
   tunnel_->on_recovered = [this] { stop_resuming(); };
   tunnel_->on_ended = [this] {
     over_ = true;
@@ -213,7 +229,7 @@ void Contact::resume() {
     settle_soon();
   };
   visit_->on_met = [this](Meeting& meeting) {
-    home_ = *visit_->descriptor();
+    home_ = own_part(*visit_->descriptor(), instance_);
     stop_resuming();
     tunnel_->resume(std::move(meeting.circuit), std::move(meeting.established));
   };
@@ -306,7 +322,7 @@ void Contact::ask(Call& call) {
   only_asking_ = only_asking_ || tunnel_->idle();
   call.asking_ = true;
   asking_.push_back(&call);
-  tunnel_->ask(call.destination_.port, true);
+  tunnel_->ask(call.destination_.port);
 }
 
 void Contact::answered(bool promised) {

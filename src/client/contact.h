@@ -47,6 +47,7 @@ class Contact {
   void attach(Call& call, std::unique_ptr<Pipe> pipe, ByteSpan to_socket, ByteSpan already_read);
 
  private:
+  KeyWatch::Network watched_network();
   void met(Meeting& meeting);
   void open_promised(std::uint16_t port, ByteSpan sent);
   void note_instances(const Fetched& descriptor);
@@ -80,7 +81,7 @@ class Contact {
   std::unique_ptr<Visit> second_visit_;
   int searches_ = 0;
   Time next_search_{};
-  // The session's instance, and the descriptor by which it was last met.
+  // The session's instance, and its entry in the descriptor by which it was last met.
   InstanceId instance_;
   Fetched home_;
   // It keeps the key that opened it, whatever becomes of the client's keyring.

@@ -13,39 +13,49 @@ constexpr Duration kSpread = 30s;
 // Between questions that get no answer.
 constexpr Duration kFirstPause = 500ms;
 constexpr Duration kLongestPause = 30s;
+// For a host that is first challenged when its key is about to expire, or already has.
+constexpr Duration kTimeToProve = 20s;
+static_assert(kAskAfter + kSpread + kTimeToProve < KeyWatch::kLife);
 
 }  // namespace
 
-KeyWatch::KeyWatch(Scheduler& scheduler, Random& random, Network network)
-    : scheduler_(scheduler), random_(random), network_(std::move(network)), next_(scheduler) {}
+// Other keys of the same generation come of an old copy of the ledger, and may be the owner's.
+bool HostKey::supersedes(const HostKey& other) const {
+  if (period != other.period) return other.generation && generation > other.generation;
+  return signer != other.signer && generation_of(signer) >= generation_of(other.signer);
+}
 
 void KeyWatch::follow(const Fetched& descriptor, std::optional<InstanceId> instance) {
-  instance_ = instance;
-  if (!has_keys_of(descriptor)) {
+  if (!key_ || key_->signer != descriptor.signer) {
     port_.reset();
     next_.stop();
     confirmed_at_.reset();
     failures_ = 0;
   }
-  descriptor_ = descriptor;
+  key_ = HostKey::of(descriptor);
+  instance_ = instance;
   confirmed_at_ = std::max(confirmed_at_, descriptor.seconded);
   wake();
 }
 
 void KeyWatch::consider(const Fetched& found) {
-  if (descriptor_ && found.supersedes(*descriptor_)) end();
+  if (key_ && HostKey::of(found).supersedes(*key_)) end();
 }
 
-bool KeyWatch::confirmed() const {
-  return !superseded_ && confirmed_at_ && scheduler_.now() < *confirmed_at_ + kLife;
+bool KeyWatch::awaits_proof(Period period) const {
+  return challenged_at_ && !superseded_ && period != key_->period &&
+         period <= network_.present() && !network_.has_expired(period);
 }
 
-bool KeyWatch::confirms(const std::optional<Fetched>& descriptor) const {
-  return confirmed() && descriptor && has_keys_of(*descriptor);
+void KeyWatch::take_proof(const std::optional<HostKey>& proven) {
+  if (!proven) return end();
+  key_ = proven;
+  challenged_at_.reset();
+  if (!port_) begin();
 }
 
 void KeyWatch::wake() {
-  if (!descriptor_ || superseded_ || port_) return;
+  if (!key_ || superseded_ || port_) return;
   if (!confirmed()) return begin();
   if (next_.running()) return;
   next_.start_at(*confirmed_at_ + kAskAfter, [this] {
@@ -57,17 +67,31 @@ void KeyWatch::wake() {
 void KeyWatch::begin() {
   next_.stop();
   asked_at_ = scheduler_.now();
-  ask(network_.has_expired(*descriptor_) ? std::nullopt : std::optional(descriptor_->period));
+  challenge();
+  ask(network_.has_expired(key_->period) ? std::nullopt : std::optional(key_->period));
 }
 
+void KeyWatch::challenge() {
+  const Period present = network_.present();
+  const bool due = key_->period < present || network_.has_expired(key_->period);
+  if (due && network_.challenge(present) && !challenged_at_) challenged_at_ = scheduler_.now();
+}
+
+// With no period, it asks about the present one.
 void KeyWatch::ask(std::optional<Period> period) {
   shown_.reset();
   port_ = network_.port(period);
-  const auto take_hint = [this](const Fetched& hint) {
-    shown_ = hint;
-    consider(hint);
-    if (superseded_ || !hint.seconded) return;
-    if (hint.period == descriptor_->period || lists_instance(hint)) renew();
+  // A proof may replace the key meanwhile, and must not escape what is shown of the old one.
+  const auto take_hint = [this, period, old = *key_](const Fetched& hint) {
+    const HostKey key = HostKey::of(hint);
+    if (key.supersedes(old) || key.supersedes(*key_)) return end();
+    if (!hint.seconded) return shown_.reset();
+    shown_ = hint.period;
+    const bool listed =
+        lists_instance(hint) && (hint.period > key_->period || network_.has_expired(key_->period));
+    if (listed && !period) key_ = key;
+    if (key_->period >= network_.present() && listed) challenged_at_.reset();
+    if (listed || hint.period == key_->period) renew();
   };
   port_->await_turn([this, period, take_hint] {
     // A first lookup only stands in for the visit's own, which the meeting has cut short.
@@ -77,40 +101,32 @@ void KeyWatch::ask(std::optional<Period> period) {
 }
 
 void KeyWatch::answered(std::optional<Period> period, LookupResult::Outcome outcome) {
-  const bool absent = outcome == LookupResult::Outcome::kNotFound;
   // A quorum that has nothing for the period has no later keys for it.
-  if (period && absent) renew();
-  if (period && instance_ && *period < network_.present()) return ask(std::nullopt);
-  const bool other_period = shown_ && shown_->seconded && shown_->period != descriptor_->period;
-  if (!period && other_period && lists_instance(*shown_)) {
-    descriptor_ = shown_;
-  } else if (!period && (absent || other_period) && network_.has_expired(*descriptor_)) {
-    return end();
-  }
-  rest();
+  const bool absent = outcome == LookupResult::Outcome::kNotFound ||
+                      (outcome == LookupResult::Outcome::kFound && shown_ && shown_ < period);
+  if (absent && period == key_->period) renew();
+  if (period && instance_ && key_->period < network_.present()) return ask(std::nullopt);
+  const bool has_word = absent || (shown_ && shown_ != key_->period);
+  if (period || !has_word || !network_.has_expired(key_->period)) return rest();
+  port_.reset();
+  challenge();
+  challenged_at_ ? next_.start_at(*challenged_at_ + kTimeToProve, [this] { end(); }) : end();
+}
+
+bool KeyWatch::lists_instance(const Fetched& descriptor) const {
+  const DescriptorContents* contents = descriptor.contents();
+  return instance_ && contents != nullptr && find_instance(*contents, *instance_) != nullptr &&
+         network_.has_old_hosts();
 }
 
 void KeyWatch::rest() {
   port_.reset();
-  confirmed_at_ >= asked_at_ ? wake() : retry();
-}
-
-void KeyWatch::retry() {
+  if (confirmed_at_ >= asked_at_) return wake();
   const Duration pause = doubled(kFirstPause, failures_++, kLongestPause);
   next_.start(random_.between(pause / 2, pause), [this] {
     if (in_use()) return begin();
     failures_ = 0;
   });
-}
-
-bool KeyWatch::has_keys_of(const Fetched& descriptor) const {
-  return descriptor_ && descriptor_->period == descriptor.period &&
-         descriptor_->signer == descriptor.signer;
-}
-
-bool KeyWatch::lists_instance(const Fetched& descriptor) const {
-  const DescriptorContents* contents = descriptor.contents();
-  return instance_ && contents != nullptr && find_instance(*contents, *instance_) != nullptr;
 }
 
 void KeyWatch::renew() {

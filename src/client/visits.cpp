@@ -11,6 +11,7 @@
 #include "directory/instances.h"
 #include "directory/point_seats.h"
 #include "roster/view.h"
+#include "session/key_proof.h"
 #include "wire/codec.h"
 
 namespace lh {
@@ -271,6 +272,17 @@ std::unique_ptr<ClientTunnel> Visits::open_session(const ServiceKey& service, Me
   return std::make_unique<ClientTunnel>(origin_.loop(), budget_, std::move(meeting.circuit),
                                         std::move(meeting.established),
                                         origin_.patience(other(colour_of(service)), kToService));
+}
+
+std::optional<HostKey> Visits::proven_key(const Visitor& visitor, const wire::KeyProof& proof,
+                                          const Digest& handshake) {
+  const std::uint32_t generation = proof.generation ? proof.generation->number : 0;
+  const std::uint32_t* latest = key_generations_.find(visitor);
+  if ((latest != nullptr && generation < *latest) ||
+      !verify(proof, visitor.service, origin_.roster()->parameters().period, handshake)) {
+    return std::nullopt;
+  }
+  return HostKey{proof.certificate.period, proof.certificate.signer, generation};
 }
 
 std::optional<Lookup::Request::First> Visits::seat_for_ride(const ServiceKey& service) {

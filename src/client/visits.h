@@ -4,6 +4,7 @@
 #include "circuit/offered_relays.h"
 #include "circuit/origin.h"
 #include "circuit/passenger.h"
+#include "client/key_watch.h"
 #include "client/keyring.h"
 #include "client/line_pace.h"
 #include "client/visit.h"
@@ -35,6 +36,9 @@ class Visits {
   std::unique_ptr<VisitPort> port_for_lookups(const Visitor& visitor, std::optional<Period> period,
                                               const std::optional<DhKey>& key);
   std::unique_ptr<ClientTunnel> open_session(const ServiceKey& service, Meeting& meeting);
+  // Nothing if the proof is false, or of earlier keys than this visitor has seen.
+  std::optional<HostKey> proven_key(const Visitor& visitor, const wire::KeyProof& proof,
+                                    const Digest& handshake);
   // On a stem of its own. The patience is filled in here.
   std::unique_ptr<Lookup> look_up(Lookup::Request request, Origin::StemSource stems = {},
                                   std::shared_ptr<Passenger> passenger = nullptr);

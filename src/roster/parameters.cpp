@@ -107,6 +107,11 @@ bool has_started(const RosterState& state, Capability capability, WallTime now) 
   return start && time_from(*start) <= now;
 }
 
+bool is_required(const RosterState& state, Capability capability, WallTime now) {
+  const auto from = voted_value(state, key_for(kRequire, capability));
+  return from && time_from(*from) <= now;
+}
+
 std::optional<Requirement> first_unmet(const RosterState& state, Capabilities capabilities) {
   std::optional<Requirement> first;
   for (const auto& [key, value] : state.voted) {

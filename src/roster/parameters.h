@@ -54,6 +54,7 @@ std::optional<std::uint64_t> value_in_force(const RosterState& state, ParameterK
 std::uint32_t most_weight(const RosterState& state);
 std::chrono::seconds probation(const RosterState& state);
 bool has_started(const RosterState& state, Capability capability, WallTime now);
+bool is_required(const RosterState& state, Capability capability, WallTime now);
 
 struct Requirement {
   Capability capability{};

@@ -220,6 +220,8 @@ std::optional<wire::EarlyStamp> Reception::early_stamp() const {
 void Reception::join(Visit& visit, HostHandshake::Accepted accepted) {
   const Place place = visit.place();
   visit.established = std::move(accepted.established);
+  sessions_.note_greeting(visit.established->greeting.ticket.id,
+                          visit.established->transport.transcript);
   visit.dial = std::make_unique<Dial>(
       origin_, colour_, place.relay, wire::Join{place.cookie, std::move(accepted.greeting)},
       kJoinAttempts, visit.introduction.deadline - origin_.loop().now(),

@@ -80,6 +80,9 @@ Service::Service(HostCommons& commons, const Identity& identity, const ServiceCo
   };
   points_.on_change = [this] { follow_points(); };
   points_.has_streams = [this] { return sessions_.has_streams(); };
+  sessions_.keys_for = [this](Period period) {
+    return proof_keys_.find(identity_, origin_.roster(), period);
+  };
   sessions_.on_health = [this] { follow_health(); };
   sessions_.could_yield = [this] { return is_well_elsewhere(key(), membership_, commons_); };
   sessions_.guard = std::bind_front(&StreamGate::guard, &gate_);

@@ -9,6 +9,7 @@
 #include "intro/seat_points.h"
 #include "keys/identity.h"
 #include "replica/siblings.h"
+#include "service/proof_keys.h"
 #include "service/reception.h"
 #include "service/resumption.h"
 
@@ -202,6 +203,7 @@ class Service {
   SeatCouriers couriers_{origin_.loop(), [this] { return origin_.courier(colour_of(key())); }};
   Siblings siblings_;
   StreamGate gate_{origin_.loop(), [this] { return is_list_fresh() && is_caught_up(); }};
+  ProofKeys proof_keys_;
   Sessions sessions_;
   Reception reception_;
   OriginNetwork network_;

@@ -186,13 +186,27 @@ void Sessions::expect(const Promise& promise) {
   if (promise.greeting.verdict == wire::Greeted::kPortOpen) reserve(id, promise.port);
 }
 
+void Sessions::note_greeting(const wire::SessionId& id, const Digest& transcript) {
+  // More than a visit makes attempts, each of which may claim the same session.
+  constexpr std::size_t kMostGreetings = 64;
+  const auto add = [&](std::vector<Digest>& greetings) {
+    if (greetings.size() < kMostGreetings) greetings.push_back(transcript);
+  };
+  if (auto promise = promises_.take(id)) {
+    add(promise->greetings);
+    promises_.put(id, std::move(*promise), kPromiseLife);
+  } else if (HostTunnel* tunnel = find(id)) {
+    add(tunnel->prover.greetings);
+  }
+}
+
 void Sessions::withdraw(const wire::SessionId& id) {
   promises_.take(id);
   commons_.room.release(id);
 }
 
 HostTunnel* Sessions::begin(const Promise& promise) {
-  const auto& [greeting, client, port] = promise;
+  const auto& [greeting, client, port, greetings] = promise;
   if (!allows(client)) return nullptr;
   make_room();
 
@@ -201,6 +215,8 @@ HostTunnel* Sessions::begin(const Promise& promise) {
   session.client = client;
   session.alias = commons_.servers.commons->claim_alias(random_);
   session.tunnel = std::make_unique<HostTunnel>(loop_, budget_, greeting);
+  session.tunnel->prover.greetings = greetings;
+  session.tunnel->prover.keys_for = std::ref(keys_for);
   session.tunnel->on_open = [this, &session](wire::StreamId stream, std::uint16_t wanted) {
     open(session, stream, wanted);
   };

@@ -28,6 +28,8 @@ struct Promise {
   wire::Greeting greeting;
   std::optional<DhPublic> client;
   std::uint16_t port = 0;
+  // See KeyProver::greetings.
+  std::vector<Digest> greetings;
 };
 
 // One service's sessions, and the backends that their streams are joined to. A backend is dialled
@@ -81,6 +83,8 @@ class Sessions {
 
   // A greeting is about to leave, and may reach its client even if the host never hears so.
   void expect(const Promise& promise);
+  // The transcript of a handshake that gives out that session's ticket.
+  void note_greeting(const wire::SessionId& id, const Digest& transcript);
   // It is known not to have.
   void withdraw(const wire::SessionId& id);
   bool knows(const wire::SessionId& id) const {
@@ -105,6 +109,8 @@ class Sessions {
 
   // Each connection to a backend goes through this.
   std::function<std::unique_ptr<Pipe>(std::unique_ptr<Pipe>)> guard = std::identity();
+  // See KeyProver::keys_for.
+  std::function<const Delegation*(Period)> keys_for = [](Period /*period*/) { return nullptr; };
   // Whether another host is well, and so could take over.
   std::function<bool()> could_yield = [] { return false; };
   // The last session has ended. The handler must not destroy this.

@@ -80,7 +80,10 @@ bool Session::take(const wire::Frame& next, ByteSpan& rest) {
         return client &&
                take_answer(no.stream, no.busy ? OpenOutcome::kBusy : OpenOutcome::kRefused);
       },
-      [](const wire::UnknownKind&) { return true; },
+      [&](const wire::UnknownKind& other) {
+        on_skippable(other);
+        return true;
+      },
       [&](frame::Drain) { return client && !std::exchange(dismissed_, true); },
       [&](const frame::WayBack& way) {
         way_back_ = way;

@@ -107,10 +107,18 @@ wire::StreamId Session::open_early(std::uint16_t port, ByteSpan sent) {
   return id;
 }
 
-void Session::ask(std::uint16_t port, bool awaited) {
+void Session::ask(std::uint16_t port) {
+  busy_ = true;
   ++asks_;
   watchdog_.opened();
-  line_.send(wire::frame::Ask{port, awaited}, awaited ? 0ms : kOpenDelay);
+  line_.send(wire::frame::Ask{port, true});
+}
+
+void Session::send_skippable(const wire::UnknownKind& frame) {
+  if (ended_) return;
+  // A client's owner waits for `on_idle` while this is unacknowledged.
+  if (side_ == Side::kClient) busy_ = true;
+  line_.send(frame);
 }
 
 void Session::answer(wire::StreamId id, OpenOutcome outcome) {

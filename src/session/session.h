@@ -32,12 +32,15 @@ class Session final : private Line::Owner, private Stream::Owner {
   Callback<> on_slow;
   Callback<wire::StreamId, std::uint16_t> on_open;
   Callback<bool> on_promise;
+  // It runs at once, and must not destroy the session.
+  Callback<const wire::UnknownKind&> on_skippable;
   std::function<bool(const wire::frame::Ask&)> promise;
 
   void attach(wire::StreamId id, std::unique_ptr<Pipe> pipe, ByteSpan to_pipe = {},
               ByteSpan already_read = {});
   void reset(wire::StreamId id);
   void resume(std::unique_ptr<Carrier> carrier, CipherPair ciphers);
+  void send_skippable(const wire::UnknownKind& frame);
   void drain();
   void abort();
   std::size_t streams() const { return streams_.size(); }
@@ -46,7 +49,7 @@ class Session final : private Line::Owner, private Stream::Owner {
   // For a client.
   wire::StreamId open(std::uint16_t port, ByteSpan already_read = {}, OpenDone done = {});
   wire::StreamId open_early(std::uint16_t port, ByteSpan sent);
-  void ask(std::uint16_t port, bool awaited);
+  void ask(std::uint16_t port);
   void add_circuit(std::unique_ptr<Carrier> carrier, CipherPair ciphers) {
     line_.add(std::move(carrier), std::move(ciphers));
   }

@@ -1,6 +1,7 @@
 #include "session/tunnel.h"
 
 #include "session/session.h"
+#include "wire/codec.h"
 
 namespace lh {
 
@@ -32,6 +33,16 @@ class CircuitCarrier final : public session::Carrier {
  private:
   std::unique_ptr<Circuit> circuit_;
 };
+
+template <class Body>
+wire::UnknownKind frame_of(const Body& body) {
+  return {Body::kKind, wire::encode(body)};
+}
+
+template <class Body>
+std::optional<Body> body_of(const wire::UnknownKind& frame) {
+  return frame.number == Body::kKind ? wire::decode<Body>(frame.body) : std::nullopt;
+}
 
 }  // namespace
 
@@ -70,10 +81,14 @@ ClientTunnel::ClientTunnel(Scheduler& scheduler, SessionBudget& budget,
     : Tunnel(std::make_unique<Session>(Side::kClient, scheduler, budget,
                                        std::make_unique<CircuitCarrier>(std::move(circuit)),
                                        std::move(established.transport.ciphers), round_trip),
-             established.greeting) {
+             established.greeting),
+      transcript_(established.transport.transcript) {
   if (established.follows) session_->count_as_moved();
   session_->on_needs_circuit = [this] { on_needs_circuit(); };
   session_->on_promise = [this](bool given) { on_promise(given); };
+  session_->on_skippable = [this](const wire::UnknownKind& frame) {
+    if (const auto proof = body_of<wire::KeyProof>(frame)) on_proof(*proof);
+  };
   session_->on_slow = [this] { on_slow(); };
   session_->on_recovered = [this] { on_recovered(); };
 }
@@ -93,16 +108,25 @@ wire::StreamId ClientTunnel::open(std::uint16_t port, ByteSpan already_read, Ope
   return session_->open(port, already_read, std::move(done));
 }
 
-void ClientTunnel::ask(std::uint16_t port, bool awaited) { session_->ask(port, awaited); }
+void ClientTunnel::ask(std::uint16_t port) { session_->ask(port); }
 
 wire::StreamId ClientTunnel::open_early(std::uint16_t port, ByteSpan sent) {
   return session_->open_early(port, sent);
+}
+
+void ClientTunnel::challenge(Period period) {
+  session_->send_skippable(frame_of(wire::KeyChallenge{period, transcript_}));
 }
 
 HostTunnel::HostTunnel(Scheduler& scheduler, SessionBudget& budget, const wire::Greeting& greeting)
     : Tunnel(std::make_unique<Session>(scheduler, budget, kHostsFirstGuess), greeting) {
   session_->on_open = [this](wire::StreamId stream, std::uint16_t port) { on_open(stream, port); };
   session_->promise = [this](const wire::frame::Ask& ask) { return promise(ask); };
+  session_->on_skippable = [this](const wire::UnknownKind& frame) {
+    const auto challenge = body_of<wire::KeyChallenge>(frame);
+    if (const auto proof = challenge ? prover.answer(*challenge) : std::nullopt)
+      session_->send_skippable(frame_of(*proof));
+  };
 }
 
 void HostTunnel::start(std::unique_ptr<Circuit> circuit, Established established,

@@ -4,6 +4,7 @@
 #include "circuit/circuit.h"
 #include "session/budget.h"
 #include "session/early.h"
+#include "session/key_proof.h"
 #include "session/outcome.h"
 #include "session/pipe.h"
 
@@ -81,6 +82,8 @@ class ClientTunnel final : public Tunnel {
 
   // The answer to the oldest `ask`. If true, one stream may be opened with no `done`.
   Callback<bool> on_promise;
+  // Unverified, and perhaps unasked for. It must not destroy the tunnel.
+  Callback<const wire::KeyProof&> on_proof;
 
   // As `resume`, but the session uses this circuit beside the one that it has.
   void add_circuit(std::unique_ptr<Circuit> circuit, Established established);
@@ -97,10 +100,16 @@ class ClientTunnel final : public Tunnel {
   // Bytes that come before `attach` wait for it. After `reset`, `done` never runs.
   wire::StreamId open(std::uint16_t port, ByteSpan already_read = {}, OpenDone done = {});
   // Asks the host to keep room for a stream. Unlike `open`, this reaches no backend.
-  // Unless it is `awaited`, it and its answer wait a moment to share a cell.
-  void ask(std::uint16_t port, bool awaited);
+  void ask(std::uint16_t port);
   // The stream that early data asked for. Call it before anything else, and then `attach`.
   wire::StreamId open_early(std::uint16_t port, ByteSpan sent);
+  // Asks the host to prove that period's signing key. A host that cannot says nothing.
+  void challenge(Period period);
+  // That of its first handshake, to which a proof is bound.
+  const Digest& transcript() const { return transcript_; }
+
+ private:
+  Digest transcript_;
 };
 
 // One for each accepted hello that does not resume; find it again by `ticket().id`. It ends by
@@ -113,6 +122,8 @@ class HostTunnel final : public Tunnel {
   // A circuit that carried this session's greeting. Early data on it is taken if `keys` open it.
   void start(std::unique_ptr<Circuit> circuit, Established established,
              std::shared_ptr<const HostHandshake> handshake, std::weak_ptr<const EarlyKeys> keys);
+
+  KeyProver prover;
 
   // The client asks for a stream, exactly once. Answer with `attach`, `refuse` or `reset`, now or
   // later; the stream may have gone by then.

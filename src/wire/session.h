@@ -222,4 +222,27 @@ LH_MESSAGE(Frame);
 
 inline constexpr std::size_t kDataHeaderSize = 7;
 
+// The bodies of two skippable frames. They are not among Frame's kinds, since a reader must step
+// over one that does not decode, as release 0.4.1 does. See docs/protocol/keys.md.
+
+// Asks the host to show that it has that period's signing key.
+struct KeyChallenge {
+  static constexpr std::uint8_t kKind = 128;
+  Period period{};
+  // The transcript of the handshake in which the client was given its ticket.
+  Digest handshake;
+  LH_FIELDS(period, handshake)
+};
+LH_MESSAGE(KeyChallenge);
+
+struct KeyProof {
+  static constexpr std::uint8_t kKind = 129;
+  lh::Certificate certificate;
+  std::optional<GenerationProof> generation;
+  // The certificate's signer's, of the challenge.
+  Signature signature;
+  LH_FIELDS(certificate, generation, signature)
+};
+LH_MESSAGE(KeyProof);
+
 }  // namespace lh::wire

@@ -3,6 +3,8 @@
 
 #include <gtest/gtest-spi.h>
 
+#include "earlier_founders.h"
+
 namespace lh::sim::keys {
 namespace {
 
@@ -92,6 +94,16 @@ TEST_P(StolenKeysInShortPeriods, AVisitorWhoHasMetLaterKeysNeverGoesBack) {
   run_for(30s);
   visit(0);
   EXPECT_EQ(at_owner.bytes, 2U);
+}
+
+// Its streams need no descriptor, so it publishes none.
+TEST_P(StolenKeysInShortPeriods, AThiefsProofDoesNotOutlastTheOwnersKeys) {
+  visit(0, true);
+  thief.node.sabotage.spoils_descriptors = true;
+  run_for(7min);
+  ASSERT_EQ(at_client.open, 1);
+  take_back();
+  EXPECT_LT(run_until([&] { return at_client.open == 0; }), KeyWatch::kLife);
 }
 
 // A known issue: the promise is expected to fail.
@@ -185,13 +197,10 @@ TEST_P(LongDrain, KeepsItsStreamsBesideAnother) {
   EXPECT_EQ(at_client.open, 2);
 }
 
-// A known issue: the promise is expected to fail. A host of 0.4.0 publishes nothing as it drains.
-TEST_P(LongDrain, CanLoseItsStreamsIfItStopsPublishingAsRelease040Does) {
+TEST_P(LongDrain, KeepsItsStreamsThoughItCannotPublish) {
   thief.node.sabotage.spoils_descriptors = true;
-  run_for(1min);
-  ASSERT_EQ(at_client.open, 1);
-  run_for(7min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(at_client.open, 1), "at_client");
+  run_for(8min);
+  EXPECT_EQ(at_client.open, 1);
 }
 
 struct KeysThatRunOut : StolenKeys {
@@ -205,6 +214,20 @@ TEST_P(KeysThatRunOut, EndASessionThatHasAStreamOpen) {
   EXPECT_EQ(at_client.open, 0);
   visit(0);
   EXPECT_EQ(at_thief.bytes, 1U);
+}
+
+struct BeforeProofsStart : EarlierFounders, StolenKeys {
+  BeforeProofsStart() : StolenKeys(2min) {}
+};
+
+// A known issue: the promise is expected to fail. A proof would show either end's release.
+TEST_P(BeforeProofsStart, AStreamCanEndIfItsHostIsNotListed) {
+  visit(0, true);
+  run_for(7min);
+  ASSERT_EQ(at_client.open, 1);
+  thief.node.sabotage.spoils_descriptors = true;
+  run_for(7min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(at_client.open, 1), "at_client");
 }
 
 struct OwnKeys : StolenKeys {
@@ -322,6 +345,7 @@ INSTANTIATE_TEST_SUITE_P(EveryWay, StolenKeysInShortPeriods, every_way());
 INSTANTIATE_TEST_SUITE_P(EveryWay, LongDrain, every_way());
 INSTANTIATE_TEST_SUITE_P(EveryWay, KeysThatRunOut, every_way());
 INSTANTIATE_TEST_SUITE_P(EveryWay, OwnKeys, every_way());
+INSTANTIATE_TEST_SUITE_P(OneWay, BeforeProofsStart, testing::Values(Way::kPlain));
 INSTANTIATE_TEST_SUITE_P(OneWay, KeysThatStand, testing::Values(Way::kPlain));
 INSTANTIATE_TEST_SUITE_P(OneWay, KeysThatStandInShortPeriods, testing::Values(Way::kPrivate));
 

@@ -16,6 +16,6 @@ It now publishes nothing, so its streams end with the last descriptor. Its furth
 **Left.** A host of 0.4.0 still stops publishing, and visitors of 0.4.1 then reset their streams to it. That takes the start of `fixes1`, and a drain that outlasts the last descriptor.
 No change to visitors can mend it. Such a host has signed nothing for the present period, so a thief whose keys have run out can send every byte that it does.
 To spare one is to let the other keep a session for ever. The changelog says to upgrade hosts before that start.
-`LongDrain.CanLoseItsStreamsIfItStopsPublishingAsRelease040Does` is expected to fail.
+Since 0.5.0 a host that publishes nothing can [prove its key](../../key-proofs.md) in the session.
 
 **Tests.** `LongDrain.*`, `test_a_replaced_process_makes_no_private_service_public_again`.

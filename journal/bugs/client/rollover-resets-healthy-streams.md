@@ -1,4 +1,4 @@
-# Open: after a rollover, visitors can reset streams to a host whose keys are good
+# After a rollover, visitors reset streams to a host whose keys were good
 
 **Found by** two model testers, with periods of 60 s. Their controls held.
 
@@ -15,7 +15,8 @@
 But full seats are sure and empty, a replaced process does not publish, a client may be unable to read the new descriptor, and a full descriptor leaves out instances that drain.
 The first two are a cost of [the fix for keys that ran out](expired-keys-keep-serving.md), and begin with `fixes1`.
 
-**Not fixed, and no cure was built.** Each case looks to the visitor as a seized host would. To spare it would let a thief keep streams after its keys have ended, which is worse than a reset.
-A cure needs other evidence, such as the host's proof of the new period's key within the session.
+**Fix.** Each case looks to the visitor as a seized host would, so it needed other evidence: the host now [proves the new period's key](../../key-proofs.md) within the session.
 
-**Test.** `KeyWatchTest.ADescriptorWithNoRoomForItsInstanceCanEndIt` shows the last case, and is expected to fail.
+**Left.** That takes both ends on 0.5.0, and the start of `steady`. `BeforeProofsStart.AStreamCanEndIfItsHostIsNotListed` is expected to fail.
+
+**Tests.** `KeyWatchTest.AProofKeepsAHostThatIsNotListedOrCannotPublish`, `LongDrain.KeepsItsStreamsThoughItCannotPublish`, `KeyProofTest.*`.
