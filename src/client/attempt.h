@@ -40,9 +40,11 @@ class Attempt {
   // After `retry`: the puzzle is solved, the pause is over, and the introduction has left again.
   Callback<> on_resent;
 
-  // Exactly one of these three ends it. A meeting must go to its Tunnel inside the callback.
+  // Exactly one of these four ends it. A meeting must go to its Tunnel inside the callback.
   Callback<Meeting&> on_met;
   Callback<const wire::Refusal&> on_refused;
+  // A refusal that frees the visit's early data from that instance.
+  Callback<> on_released;
   Callback<Setback> on_failed;
   // After a setback of kSilent or later, for as long as the point keeps the circuit.
   Callback<Notice> on_notice;

@@ -150,7 +150,7 @@ void Contact::met(Meeting& meeting) {
     settle_soon();
   };
   tunnel_->on_slow = [this] { seek_second_circuit(); };
-  tunnel_->on_needs_circuit = [this] { resume(); };
+  tunnel_->on_needs_circuit = [this] { resume(Visit::Run::kDraining); };
   tunnel_->on_promise = [this](bool given) { answered(given); };
   tunnel_->on_proof = [this](const wire::KeyProof& proof) {
     if (keys_.awaits_proof(proof.certificate.period))
@@ -207,12 +207,13 @@ Fetched Contact::way_back() const {
   return home;
 }
 
-std::unique_ptr<Visit> Contact::revisit() {
-  return visits_.start({visitor_}, tunnel_->ticket(), nullptr, way_back(), {.only = instance_},
-                       client_key_);
+std::unique_ptr<Visit> Contact::revisit(Visit::Run if_draining) {
+  const Visit::Run run = tunnel_->way_back().points.empty() ? Visit::Run::kServing : if_draining;
+  return visits_.start({visitor_}, tunnel_->ticket(), nullptr, way_back(),
+                       {.only = instance_, .run = run}, client_key_);
 }
 
-void Contact::resume() {
+void Contact::resume(Visit::Run if_draining) {
   settle_soon();
   // Its calls will go elsewhere, and it has nothing else to resume.
   if (has_others_ && only_asking_) {
@@ -222,7 +223,7 @@ void Contact::resume() {
   resuming_ = true;
   second_visit_.reset();
   retry_.stop();
-  visit_ = revisit();
+  visit_ = revisit(if_draining);
   visit_->on_newer = [this](const Fetched& descriptor) {
     note_instances(descriptor);
     keys_.consider(descriptor);
@@ -233,15 +234,17 @@ void Contact::resume() {
     stop_resuming();
     tunnel_->resume(std::move(meeting.circuit), std::move(meeting.established));
   };
-  visit_->on_failed = [this](const Failure& failure) { resume_failed(failure); };
+  visit_->on_failed = [this, if_draining](const Failure& failure) {
+    resume_failed(failure, failure.fault == Fault::kTimeout ? Visit::Run::kPaused : if_draining);
+  };
 }
 
-void Contact::resume_failed(const Failure& failure) {
+void Contact::resume_failed(const Failure& failure, Visit::Run if_draining) {
   const Time asked = visit_->evidence_since();
   visit_.reset();
   if (failure.fault == Fault::kRefused || failure.fault == Fault::kKeyRejected)
     return tunnel_->abort();
-  retry_.start(kResumePause, [this] { resume(); });
+  retry_.start(kResumePause, [this, if_draining] { resume(if_draining); });
   if (failure.fault != Fault::kTimeout || !answers_late()) fail_calls(failure, asked);
 }
 
@@ -256,7 +259,7 @@ void Contact::seek_second_circuit() {
   if (resuming_ || second_visit_ || now() < next_search_) return;
   if (!visits_.origin().may_hedge(other(colour_of(visitor_.service)))) return;
   next_search_ = now() + doubled(kFirstSearchGap, searches_++, kLongestSearchGap);
-  second_visit_ = revisit();
+  second_visit_ = revisit(Visit::Run::kDraining);
   second_visit_->on_met = [this](Meeting& meeting) {
     second_visit_.reset();
     tunnel_->add_circuit(std::move(meeting.circuit), std::move(meeting.established));

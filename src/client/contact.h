@@ -51,11 +51,11 @@ class Contact {
   void met(Meeting& meeting);
   void open_promised(std::uint16_t port, ByteSpan sent);
   void note_instances(const Fetched& descriptor);
-  void resume();
-  std::unique_ptr<Visit> revisit();
+  void resume(Visit::Run if_draining);
+  std::unique_ptr<Visit> revisit(Visit::Run if_draining);
   Bytes request_of(const Call& call) const;
   Fetched way_back() const;
-  void resume_failed(const Failure& failure);
+  void resume_failed(const Failure& failure, Visit::Run if_draining);
   void stop_resuming();
   void seek_second_circuit();
   void settle_soon();

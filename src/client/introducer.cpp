@@ -99,6 +99,7 @@ bool Introducer::board(const Fetched& descriptor) {
 
 // Every try has a new handshake: the service would take the same one again for a replay.
 bool Introducer::seal() {
+  keeper_.reset();
   handshake_ = ClientHandshake::start(
       {request_.service, request_.point.token.bytes}, request_.point.key,
       {rendezvous_.relay, rendezvous_.cookie, request_.port, request_.resume,
@@ -205,7 +206,12 @@ void Introducer::hear_refusal(ByteSpan sealed) {
   const auto refusal = stage_ == Stage::kAccepted ? handshake_->read_refusal(sealed) : std::nullopt;
   if (!refusal) return fail(Setback::kUnreachable);
   close();
-  on_refused(*refusal);
+  // The other reasons can follow a join, and a seat can forge the refusal of a blind hello.
+  const bool unread = refusal->reason == wire::Refusal::Reason::kStandingBy && !request_.passenger;
+  if (!keeper_ || !unread || !origin_.roster().has_started(Capability::kSteady))
+    return on_refused(*refusal);
+  request_.early->take_back();
+  on_released();
 }
 
 void Introducer::miss_host(Setback setback) {

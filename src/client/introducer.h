@@ -73,7 +73,7 @@ class Introducer final : public Attempt {
   bool lapsed_ = false;
   // A seat's offer waits here until a descriptor says whose signature it needs.
   std::optional<wire::EarlyKey> early_key_;
-  // Of the key under which this attempt sent early data.
+  // Of the key under which this hello has sent early data.
   std::optional<wire::KeeperId> keeper_;
   Timer pause_;
   Timer rendezvous_due_{origin_.loop()};

@@ -106,6 +106,9 @@ Verdict verdict(const Evidence& evidence, Time now) {
   if (evidence.too_old) return after(0s, Fault::kUpgrade, asked);
   if (evidence.retired) return after(0s, Fault::kRetired, now);
   if (evidence.refusal && evidence.deserted()) return after(0s, *evidence.refusal, asked);
+  // One that has only lost its guard is back at its points by then.
+  if (evidence.replaced && evidence.deserted() && !evidence.registered())
+    return after(kWaitForSuccessor, Fault::kRefused, asked);
   if (!evidence.points && lookup && lookup->outcome != Outcome::kNoQuorum) {
     const auto& why = evidence.unreadable;
     return after(0s, why ? fault_of(*why) : fault_of(lookup->outcome), asked);

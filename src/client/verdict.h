@@ -54,6 +54,8 @@ struct Evidence {
   bool too_old = false;
   // An instance has refused the key or the session, or has restarted. Another may yet serve.
   std::optional<Fault> refusal;
+  // The visit is for one that drains, and its successor no longer lists it.
+  bool replaced = false;
   // The visit is for one instance, and a descriptor has listed another.
   bool has_others = false;
   // Relays are refusing this client's circuits.

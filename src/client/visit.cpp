@@ -189,8 +189,10 @@ void Visit::take_hint(const Fetched& hint) {
   }
   // An instance that is no longer listed may still be at its old points.
   if (aim_.only && instances_in(hint).empty()) {
-    if (newer && hint.contents() != nullptr && has_restarted(*hint.contents(), *aim_.only))
-      evidence_.refusal = Fault::kRefused;
+    if (newer && hint.contents() != nullptr && has_restarted(*hint.contents(), *aim_.only)) {
+      if (aim_.run == Run::kServing) evidence_.refusal = Fault::kRefused;
+      evidence_.replaced = aim_.run == Run::kDraining;
+    }
     return;
   }
   if (newer) return adopt(hint);
@@ -280,6 +282,7 @@ void Visit::watch(Try& entry) {
   attempt.on_busy = [this, &entry](const wire::IntroBusy& busy) { pay(entry, busy); };
   attempt.on_resent = [this, &entry] { await_point(entry); };
   attempt.on_refused = [this, &entry](const wire::Refusal& refusal) { refused(entry, refusal); };
+  attempt.on_released = [this] { start_over(); };
   attempt.on_failed = [this, &entry](Setback setback) { lose(entry, setback); };
   attempt.on_met = [this, instance = entry.instance](Meeting& meeting) { meet(meeting, instance); };
 }
@@ -365,6 +368,15 @@ void Visit::refused(Try& entry, const wire::Refusal& refusal) {
   replace(entry);
   if (outdated) look_again();
   review();
+}
+
+// Every other instance has refused, or will refuse, the hellos that followed the early data.
+void Visit::start_over() {
+  ride_.reset();
+  tries_.clear();
+  points_ = {};
+  evidence_.refusal.reset();
+  adopt(Fetched(*descriptor_));
 }
 
 void Visit::lose(Try& entry, Setback setback) {

@@ -69,12 +69,24 @@ class Visit {
     int hedges = 0;
   };
 
+  // What a session knows of its instance, and so what it means if a descriptor lists a later run of
+  // that host in its place.
+  enum class Run : std::uint8_t {
+    // It has crashed, if no point leads to it.
+    kServing,
+    // It lives on beside its successor, unless its circuits to its points stay closed.
+    kDraining,
+    // The same, but it has been silent for so long that its points may have closed those.
+    kPaused,
+  };
+
   // Which of the service's instances it is for.
   struct Aim {
     // That of a session which is to resume. The cached descriptor must list it.
     std::optional<InstanceId> only;
     // One that a call has just left.
     std::optional<InstanceId> last;
+    Run run = Run::kServing;
   };
 
   Visit(Scheduler& scheduler, Random& random, std::unique_ptr<VisitPort> port, Aim aim);
@@ -146,6 +158,7 @@ class Visit {
   void await_greeting(Try& entry, bool crowded);
   void pay(Try& entry, const wire::IntroBusy& busy);
   void refused(Try& entry, const wire::Refusal& refusal);
+  void start_over();
   void lose(Try& entry, Setback setback);
   void replace(Try& entry);
   void plan();

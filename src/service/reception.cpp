@@ -97,7 +97,7 @@ void Reception::consider(Visit& visit) {
     return;
   }
   if (const auto reason = objection(*visit.handshake)) return refuse(visit, *reason);
-  const Duty now = visit.handshake->hello().resume ? Duty::kServe : duty();
+  const Duty now = visit.handshake->hello().resume ? Duty::kServe : stopping_ ? Duty::kStandBy : duty();
   if (now == Duty::kServe) return admit(visit);
   now == Duty::kHold&& held_.size() < kMostHeld ? hold(visit) : refuse(visit, Reason::kStandingBy);
 }
@@ -166,9 +166,8 @@ void Reception::admit(Visit& visit) {
 
 wire::Verdict Reception::judge(const Visit& visit, bool& repeated) {
   const wire::Hello& hello = visit.handshake->hello();
-  if (stopping_ && (!hello.resume || !sessions_.knows(hello.resume->id))) {
+  if (stopping_ && !(hello.resume ? sessions_.knows(hello.resume->id) : may_be_early(hello)))
     return wire::Verdict::kGone;
-  }
   // A session that resumes has its room already, and busy would keep a visitor from the instance
   // that serves.
   const bool needs_room = !hello.resume && !sessions_.closed();
@@ -186,6 +185,12 @@ wire::Verdict Reception::judge(const Visit& visit, bool& repeated) {
   const auto finding = replays.remember(visit.handshake->fingerprint(), hello.period);
   repeated = finding == ReplayMemory::Finding::kSeen;
   return finding == ReplayMemory::Finding::kFull ? wire::Verdict::kGone : wire::Verdict::kAccepted;
+}
+
+// Its visitor may have sent early data, and can then take that elsewhere only on a sealed refusal.
+bool Reception::may_be_early(const wire::Hello& hello) const {
+  return ever_early_ && hello.claim && !hello.claim->follows &&
+         origin_.roster().has_started(Capability::kSteady);
 }
 
 std::optional<Reason> Reception::objection(const HostHandshake& handshake) {

@@ -88,6 +88,7 @@ class Reception final : public Receiver {
   void refuse_held(Time held_before);
   void admit(Visit& visit);
   wire::Verdict judge(const Visit& visit, bool& repeated);
+  bool may_be_early(const wire::Hello& hello) const;
   std::optional<wire::Refusal::Reason> objection(const HostHandshake& handshake);
   std::optional<wire::Greeting> promise(Visit& visit);
   void join(Visit& visit, HostHandshake::Accepted accepted);

@@ -31,6 +31,9 @@ class EarlyData {
   std::optional<Bytes> seal(const ClientHandshake& handshake, const wire::EarlyKey& key);
   // The same for a blind hello, for which `claim` is not called: nothing if there has been another.
   std::optional<Bytes> seal_blind(const ClientHandshake& handshake, const wire::EarlyKey& key);
+  // The host has refused, under seal and before any join, the one hello that could open it. The
+  // visit goes on as if nothing had been sent.
+  void take_back() { stamp_.reset(); }
   // What has been sealed, if anything.
   ByteSpan sent() const { return stamp_ ? ByteSpan(bytes_) : ByteSpan(); }
   // The host may have forgotten the claim, so no greeting can be trusted to name its session.

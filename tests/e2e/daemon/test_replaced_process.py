@@ -63,7 +63,6 @@ def has_left(host):
     eventually(lambda: "has taken this host's place" in host.log.read_text())
 
 
-@known_issue
 def test_a_process_that_drains_keeps_its_streams_through_a_pause(lab, network, client):
     club = Club(lab, network, client)
     club.replace()
@@ -80,8 +79,7 @@ def test_a_process_that_drains_keeps_its_streams_through_a_pause(lab, network, c
     # A session has 45 s to resume.
     was_reset = select.select([club.stream], [], [], 30)[0]
     club.first.resume()
-    with promised():
-        assert not was_reset and club.is_served()
+    assert not was_reset and club.is_served()
 
 
 @pytest.mark.parametrize("by", ["restart", "reload"])

@@ -311,7 +311,6 @@ def test_an_early_request_on_a_broken_path_outlives_its_hosts_stop(lab, network)
     assert read_exactly(stream, 2) == b"2?"
 
 
-@known_issue
 def test_a_visit_with_early_data_outlives_a_hand_over(lab, network, client):
     valve = Valve(lab)
     first = first_host(lab, network, "--early-data", *valve.flags)
@@ -329,5 +328,4 @@ def test_a_visit_with_early_data_outlives_a_hand_over(lab, network, client):
         for _ in range(16):
             visits.append(pool.submit(ask, ends, b"?", 80))
             time.sleep(0.02)
-    with promised():
-        assert [visit.exception() or visit.result()[0] for visit in visits] == [0] * 16
+    assert [visit.exception() or visit.result()[0] for visit in visits] == [0] * 16

@@ -216,5 +216,25 @@ TEST(Instances, ARestartEndsAResumeOnlyByANewerDescriptorAndThePointsWord) {
   }
 }
 
+TEST(Instances, ALaterRunEndsAResumeWithOneThatDrainsOnlyOnceItsCircuitsStayClosed) {
+  using Run = Visit::Run;
+  const auto resume = [](Run run, Fate fate, Duration back_after) {
+    Hosts hosts({kPrimary}, {fate});
+    hosts.aim = {.only = id_of(1), .run = run};
+    hosts.cached = listing({kPrimary}, 5);
+    hosts.published->revision = 6;
+    std::get<DescriptorContents>(hosts.published->reading).instances[0].id.start = 7;
+    hosts.after(back_after, [&] { hosts.fate = [](int, int) { return Fate::kMeets; }; });
+    hosts.run();
+    EXPECT_EQ(hosts.endings, 1);
+    return hosts.fault();
+  };
+  EXPECT_EQ(resume(Run::kDraining, Fate::kUnheard, 12s), std::nullopt);
+  EXPECT_EQ(resume(Run::kDraining, Fate::kUnheard, 1h), Fault::kTimeout);
+  EXPECT_EQ(resume(Run::kDraining, Fate::kWithdrawn, 5s), std::nullopt);
+  EXPECT_EQ(resume(Run::kDraining, Fate::kWithdrawn, 8s), Fault::kRefused);
+  EXPECT_EQ(resume(Run::kPaused, Fate::kWithdrawn, 1h), Fault::kRendezvousFailed);
+}
+
 }  // namespace
 }  // namespace lh
