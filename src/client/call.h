@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/call_verdict.h"
 #include "directory/descriptor.h"
 #include "proxy/dialect.h"
 #include "wire/session.h"
@@ -8,6 +9,7 @@ namespace lh {
 
 class Contact;
 class Calls;
+class Visits;
 
 // One application's request for a stream, until it is attached. Destroying it before then gives it
 // up, and stops the visit if nobody else waits for it. Exactly one callback comes within 30 s.
@@ -31,10 +33,17 @@ class Call {
  private:
   friend class Contact;
   friend class Calls;
-  Call(Scheduler& scheduler, const Destination& destination);
-  void fail(const Failure& failure);
+  using Event = CallEvidence::Event;
+
+  Call(Visits& visits, const Destination& destination);
+  CallEvidence evidence(Event event, const std::optional<Failure>& visit = std::nullopt) const;
+  std::optional<Failure> error(const CallEvidence& evidence) const;
+  // Fails it, if that is the verdict. It may then have been destroyed.
+  void judge(Event event, const std::optional<Failure>& visit = std::nullopt);
+  void review();
   bool unserved() const { return !stream_ && !asking_ && !held_; }
 
+  Visits& visits_;
   Destination destination_;
   Time made_;
   Contact* contact_ = nullptr;

@@ -39,8 +39,6 @@ class Calls {
     Entries* home = nullptr;
   };
 
-  void review(Call& call);
-  void give_up(Call& call);
   void place(Call& call);
   Entries::iterator open_contact(const Visitor& visitor);
   static void move(Entries::iterator entry, Entries& to);

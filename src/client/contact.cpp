@@ -17,8 +17,6 @@ constexpr Duration kTrustedFor = 10s;
 // Between searches for a second circuit, which cannot help if a guard is what is slow.
 constexpr Duration kFirstSearchGap = 5s;
 constexpr Duration kLongestSearchGap = 5min;
-// For the directories' word on the host's keys: two whole lookups.
-constexpr Duration kLongestHold = 25s;
 
 // One of a period that is still over an allowance away was found by a fast clock, and the owner need
 // not have published for that period yet.
@@ -78,13 +76,12 @@ bool Contact::takes_calls() const {
   return streams() + std::ranges::count_if(calls_, has_no_stream) < kMostClientStreams;
 }
 
-std::optional<Failure> Contact::failure_of(const Call& call) {
-  if (call.held_ && !keys_.confirmed() &&
-      (keys_.failures() > 1 || now() - call.made_ >= kLongestHold)) {
-    const bool overloaded = visits_.origin().overloaded(other(colour_of(visitor_.service)));
-    return Failure{overloaded ? Fault::kOverloaded : Fault::kNoQuorum, visits_.trouble()};
-  }
-  return visit_ && !answers_late() ? visit_->failure_of_call(call.made_) : std::nullopt;
+void Contact::add_evidence(const Call& call, CallEvidence& evidence) {
+  evidence.request_sent = has_sent(call);
+  evidence.host_answers_late = tunnel_ && tunnel_->answers_late(kWaitForSlowHost);
+  evidence.failed_lookups = keys_.confirmed() ? 0 : keys_.failures();
+  if (visit_ && evidence.event == Call::Event::kWaited)
+    evidence.visit = visit_->failure_of_call(call.made_);
 }
 
 void Contact::add(Call& call) {
@@ -106,9 +103,7 @@ void Contact::add(Call& call) {
   visit_->on_failed = [this](const Failure& failure) {
     over_ = true;
     settle_soon();
-    // Here that means that the host cannot tell whether the early data was delivered.
-    fail_calls(failure.fault == Fault::kRefused ? Failure{Fault::kRendezvousFailed} : failure,
-               visit_->evidence_since());
+    judge_calls(Call::Event::kVisitFailed, failure, visit_->evidence_since());
   };
 }
 
@@ -167,7 +162,7 @@ void Contact::met(Meeting& meeting) {
   if (verdict == wire::Greeted::kPortOpen) return open_promised(port, early->sent());
   // Other calls may be newer than the greeting, and ask for themselves.
   if (verdict != wire::Greeted::kPortCrowded && first_ != nullptr)
-    turn_away(*first_, {Fault::kRefused});
+    turn_away(*first_, Call::Event::kRefused);
 }
 
 // The greeting promises one stream, which goes to the call that started the visit.
@@ -245,7 +240,7 @@ void Contact::resume_failed(const Failure& failure, Visit::Run if_draining) {
   if (failure.fault == Fault::kRefused || failure.fault == Fault::kKeyRejected)
     return tunnel_->abort();
   retry_.start(kResumePause, [this, if_draining] { resume(if_draining); });
-  if (failure.fault != Fault::kTimeout || !answers_late()) fail_calls(failure, asked);
+  judge_calls(Call::Event::kResumeFailed, failure, asked);
 }
 
 void Contact::stop_resuming() {
@@ -356,9 +351,8 @@ void Contact::opened(Call& call, OpenOutcome outcome) {
     return confirm(call);
   }
   call.stream_.reset();
-  if (outcome == OpenOutcome::kRefused) return turn_away(call, {Fault::kRefused});
-  if (outcome == OpenOutcome::kBusy)
-    return turn_away(call, busy_failure(visits_.origin().random()));
+  if (outcome == OpenOutcome::kRefused) return turn_away(call, Call::Event::kRefused);
+  if (outcome == OpenOutcome::kBusy) return turn_away(call, Call::Event::kBusy);
   if (outcome == OpenOutcome::kDeclined) call.committed_ = false;
   tunnel_->drain();
   strand(call);
@@ -379,30 +373,29 @@ void Contact::confirm(Call& call) {
 }
 
 // Its backend has had nothing. That of an instance which shares may be better off.
-void Contact::turn_away(Call& call, const Failure& failure) {
-  if (!shares_ || call.left_) return call.fail(failure);
+void Contact::turn_away(Call& call, Call::Event answer) {
+  if (!shares_ || call.left_) return call.judge(answer);
   call.committed_ = false;
   tunnel_->drain();
   strand(call);
 }
 
 void Contact::strand(Call& call) {
-  if (call.committed_) return call.fail({Fault::kRendezvousFailed});
+  if (call.committed_) return call.judge(Call::Event::kSessionLost);
   remove(call);
   call.sent_early_ = 0;
   if (tunnel_) call.left_ = instance_;
   on_stranded(call);
 }
 
-void Contact::fail_calls(const Failure& failure, Time asked) {
-  // A request that has left with its Open waits for the next try, since `overloaded` disowns it.
+void Contact::judge_calls(Call::Event event, const Failure& failure, Time asked) {
   const auto owed = [&](const Call* call) {
-    return call->made_ <= asked && (failure.fault != Fault::kOverloaded || call->sent_early_ == 0);
+    return call->made_ <= asked && call->error(call->evidence(event, failure));
   };
   // Those that a callback adds have not had their turn.
   for (auto left = std::ranges::count_if(calls_, owed); left > 0; --left) {
     const auto call = std::ranges::find_if(calls_, owed);
-    if (call != calls_.end()) (*call)->fail(failure);
+    if (call != calls_.end()) (*call)->judge(event, failure);
   }
 }
 

@@ -29,17 +29,9 @@ class Contact {
   // Whether more than one call has come.
   bool reused() const { return calls_taken_ > 1; }
   bool visiting() const { return visit_ != nullptr; }
-  std::optional<Failure> failure_of(const Call& call);
-  // Its points' silence then shows nothing, for they reach the host by the same line.
-  bool answers_late(Duration within = kWaitForSlowHost) const {
-    return tunnel_ && tunnel_->answers_late(within);
-  }
+  void add_evidence(const Call& call, CallEvidence& evidence);
   std::size_t streams() const { return tunnel_ ? tunnel_->streams() : 0; }
   Call* oldest_call() const { return calls_.empty() ? nullptr : calls_.front(); }
-  // Whether some of its bytes have left for the service.
-  bool has_sent(const Call& call) const {
-    return call.sent_early_ > 0 || (&call == first_ && early_ && !early_->sent().empty());
-  }
 
   void add(Call& call);
   // Also resets the call's stream, if it has one.
@@ -47,6 +39,10 @@ class Contact {
   void attach(Call& call, std::unique_ptr<Pipe> pipe, ByteSpan to_socket, ByteSpan already_read);
 
  private:
+  // Whether some of its bytes have left for the service.
+  bool has_sent(const Call& call) const {
+    return call.sent_early_ > 0 || (&call == first_ && early_ && !early_->sent().empty());
+  }
   KeyWatch::Network watched_network();
   void met(Meeting& meeting);
   void open_promised(std::uint16_t port, ByteSpan sent);
@@ -67,10 +63,10 @@ class Contact {
   void open(Call& call, ByteSpan request);
   void opened(Call& call, OpenOutcome outcome);
   void confirm(Call& call);
-  void turn_away(Call& call, const Failure& failure);
+  void turn_away(Call& call, Call::Event answer);
   void strand(Call& call);
   // Those that came later than `asked` are left, since the service may have changed in between.
-  void fail_calls(const Failure& failure, Time asked);
+  void judge_calls(Call::Event event, const Failure& failure, Time asked);
   Time now() const { return visits_.origin().loop().now(); }
 
   Visits& visits_;
