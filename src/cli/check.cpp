@@ -39,7 +39,7 @@ std::optional<SigningKeys> keys_given(const Arguments& arguments, const Json& re
   auto keys = SigningKeys::load(file->path());
   if (!keys) file->fail("there is no such file");
   const Json resolved =
-      ask(arguments["state"].path(), {{"command", "resolve"}, {"address", request["address"]}});
+      ask_patiently(arguments["state"].path(), {{"command", "resolve"}, {"address", request["address"]}});
   // The check gives the same failure.
   if (resolved.contains("error")) return keys;
   if (keys->service != require_address(resolved.value("address", "")))
@@ -63,7 +63,7 @@ std::string table(const Json& answer) {
 int run_check(const Arguments& arguments) {
   const Json request = address_request("check", arguments["address"]);
   const auto keys = keys_given(arguments, request);
-  Json answer = ask(arguments["state"].path(), request);
+  Json answer = ask_patiently(arguments["state"].path(), request);
   if (keys) compare_keys(answer, *keys);
   if (!arguments.flag("json") && answer.contains("advice")) {
     if (answer.contains("steps")) print_line(table(answer));

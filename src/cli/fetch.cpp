@@ -13,7 +13,7 @@ Command fetch_command() {
           .options = {address_operand(), state_option("client"), json_option()},
           .run = [](const Arguments& arguments) {
             const Json request = address_request("fetch", arguments["address"]);
-            return print_answer(arguments, ask(arguments["state"].path(), request));
+            return print_answer(arguments, ask_patiently(arguments["state"].path(), request));
           }};
 }
 

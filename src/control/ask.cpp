@@ -103,6 +103,24 @@ Json ask(SystemLoop& loop, std::optional<Question>& asked, const Path& state, co
   }
 }
 
+Json ask_patiently(const Path& state, const Json& request) {
+  constexpr Duration kProbeAfter = 30s;
+  SystemLoop loop;
+  std::optional<Question> asked;
+  std::optional<Question> probe;
+  Timer pause(loop);
+  const Task probe_later = [&] {
+    pause.start(kProbeAfter, [&] {
+      probe.emplace(loop, state, Json{{"command", "status"}}, kProbeAfter);
+      probe->on_answer = [&](const Json& answer) {
+        answer.value("error", "") == "timeout" ? asked->on_answer(answer) : probe_later();
+      };
+    });
+  };
+  probe_later();
+  return ask(loop, asked, state, request, 20 * kProbeAfter);
+}
+
 int print_answer(const Arguments& arguments, const Json& answer,
                  const std::function<std::string(const Json&)>& describe) {
   const bool json = arguments.flag("json");

@@ -50,6 +50,9 @@ Json ask(SystemLoop& loop, std::optional<Question>& asked, const Path& state, co
          Duration patience = 60s);
 // And hangs up.
 Json ask(const Path& state, const Json& request, Duration patience = 60s);
+// For a request that a healthy daemon may take minutes over, as when a name waits for its list. It
+// gives up on one that leaves a second question unanswered meanwhile.
+Json ask_patiently(const Path& state, const Json& request);
 
 // Prints an answer as --json asks, and returns the exit status. Without --json, `describe` gives
 // the text; a failure prints only its message.

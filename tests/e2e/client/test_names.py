@@ -220,7 +220,6 @@ def test_a_first_fetch_that_a_sleep_interrupts_begins_again(lab, network, sites)
     assert client.get("tips.paper.lantern") == b"new"
 
 
-@known_issue
 def test_check_does_not_blame_the_daemon_for_a_list_that_hangs(lab, network, sites):
     host = lab.host(network, {80: lab.site({})})
     listed = SimpleNamespace(**vars(sites) | {"old": host.address})
@@ -231,8 +230,7 @@ def test_check_does_not_blame_the_daemon_for_a_list_that_hangs(lab, network, sit
         host.pause()
         answer = check.result()
         host.resume()
-    with promised():
-        assert not answer.get("message", "").startswith("the daemon in")
+    assert answer.get("failed_step") in ("introduce", "rendezvous"), answer
 
 
 def test_a_lookup_under_run_waits_for_a_slow_list(lab, network, sites):
