@@ -1,6 +1,6 @@
-# `check` blames the daemon for a list whose publisher hangs
+# `check` blamed the daemon for a list whose publisher hung
 
-**Open.** It breaks E2: the error is late, wrong, and not the same by every way in.
+It broke E2: the error was wrong, and not the same by every way in.
 
 **Found by** a model tester.
 
@@ -9,6 +9,8 @@
 **Cause.** A list's names [wait for its first fetch](stored-list-leads-to-withdrawn-address.md), which may take 60 s. The command also waits 60 s for the daemon, for that wait and the visit together.
 So it is a race. A `check` that began as the client started lost it in 2 of 2 runs. One that began just after the publisher had been asked won it in 3 of 3, since its visit took 7 ms.
 
-**Fix.** None was tried: it was found too late to try one out before the release. A longer patience would mend the message, but a visit that fails would still have its error after more than 30 s.
+**Fix.** `check` and `fetch` blame the daemon only if it leaves a second question unanswered, which they put every 30 s. A frozen daemon is still reported after 60 s, which a longer patience would have lost.
 
-**Test.** `test_names.py::test_check_does_not_blame_the_daemon_for_a_list_that_hangs` is expected to fail. It freezes the name's host, so that the visit is slow and the race is always lost.
+**Left.** A name's first visit still waits for its list, so its error can come after more than 30 s.
+
+**Test.** `test_names.py::test_check_does_not_blame_the_daemon_for_a_list_that_hangs` freezes the name's host, so that the visit is slow and the race was always lost.

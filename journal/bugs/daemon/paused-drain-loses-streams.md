@@ -1,4 +1,4 @@
-# Open: a replaced process that is silent for some seconds loses its streams
+# A replaced process that was silent for some seconds lost its streams
 
 **Found by** two model testers. 0.4.0 has it too.
 
@@ -11,6 +11,14 @@ A model tester found that streams then outlasted pauses of 22 to 38 s. It was un
 - Where a download at full speed outlasted `--drain`, with no fault, 7 streams of 8 were reset after 45 s, and not 10. By reading, the close waits behind the data, and the process exits first.
 - A host that was once frozen has sent Drain too, so [an earlier bug](../replica/dismissed-stream-hangs-after-restart.md) came back, and its test failed.
 
-**Not tried.** Asking also for a WayBack that is not empty, which should mend the second.
+**Why that failed.** Drain says nothing of whether the process still runs, and cannot be taken back.
 
-**Test.** `test_replaced_process.py::test_a_process_that_drains_keeps_its_streams_through_a_pause`, expected to fail.
+**Fix.** The visitor goes by what was seen. A process that has sent a WayBack may live beside its successor, and one that serves again takes that back.
+Its points tell a pause from an exit: they call a paused host silent, and one that has exited withdrawn. So the later run ends the session only if no point has the old one's circuit, 7 s into a visit.
+A point closes the circuit of a host that has been silent for 30 s, so once a visit has timed out on silence, only the session's own 45 s end it.
+
+With a pause of 15 s, 0.4.1 reset 4 streams of 4, and this none. It waits for no voted start, since it only ends a loss.
+
+**Cost.** If a draining process is killed, its streams are reset after 7 s or more, and not at once. If its machine vanishes, that can take the whole 45 s.
+
+**Tests.** `test_replaced_process.py::test_a_process_that_drains_keeps_its_streams_through_a_pause`, `Instances.ALaterRunEndsAResumeWithOneThatDrainsOnlyOnceItsCircuitsStayClosed`.

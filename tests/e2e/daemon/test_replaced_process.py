@@ -15,7 +15,6 @@ from pathlib import Path
 import pytest
 from harness import BINARY, PATIENCE, echo, eventually, run
 from harness.clocks import wrong_by
-from harness.known import known_issue, promised
 from harness.replicas import Origin, Replicas, service_of, visit
 from harness.servers import running
 from harness.valves import Valve

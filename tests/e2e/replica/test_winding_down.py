@@ -311,9 +311,9 @@ def test_an_early_request_on_a_broken_path_outlives_its_hosts_stop(lab, network)
     assert read_exactly(stream, 2) == b"2?"
 
 
-def test_a_visit_with_early_data_outlives_a_hand_over(lab, network, client):
-    valve = Valve(lab)
-    first = first_host(lab, network, "--early-data", *valve.flags)
+def early_visits_at_a_hand_over(lab, network, *flags):
+    valve, client = Valve(lab), lab.client(network, *flags)
+    first = first_host(lab, network, "--early-data", *flags, *valve.flags)
     ends = SimpleNamespace(host=first, client=client)
     assert first.address
     second = host_with(lab, network, first.state / "keys", b"2", "--standby")
@@ -328,4 +328,15 @@ def test_a_visit_with_early_data_outlives_a_hand_over(lab, network, client):
         for _ in range(16):
             visits.append(pool.submit(ask, ends, b"?", 80))
             time.sleep(0.02)
-    assert [visit.exception() or visit.result()[0] for visit in visits] == [0] * 16
+    return [visit.exception() or visit.result()[0] for visit in visits]
+
+
+def test_a_visit_with_early_data_outlives_a_hand_over(lab, network):
+    assert early_visits_at_a_hand_over(lab, network) == [0] * 16
+
+
+@known_issue
+def test_a_ride_with_early_data_outlives_a_hand_over(lab, network):
+    replies = early_visits_at_a_hand_over(lab, network, "--separate-hello=false")
+    with promised():
+        assert replies == [0] * 16
