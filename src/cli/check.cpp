@@ -38,8 +38,8 @@ std::optional<SigningKeys> keys_given(const Arguments& arguments, const Json& re
   if (file == nullptr) return std::nullopt;
   auto keys = SigningKeys::load(file->path());
   if (!keys) file->fail("there is no such file");
-  const Json resolved =
-      ask_patiently(arguments["state"].path(), {{"command", "resolve"}, {"address", request["address"]}});
+  const Json resolved = ask_patiently(arguments["state"].path(),
+                                      {{"command", "resolve"}, {"address", request["address"]}});
   // The check gives the same failure.
   if (resolved.contains("error")) return keys;
   if (keys->service != require_address(resolved.value("address", "")))

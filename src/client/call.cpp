@@ -33,7 +33,9 @@ CallEvidence Call::evidence(Event event, const std::optional<Failure>& visit) co
   CallEvidence evidence{
       .event = event,
       .visit = visit,
-      .awaits = held_ ? Awaits::kDirectories : unserved() ? Awaits::kVisit : Awaits::kHost,
+      .awaits = held_        ? Awaits::kDirectories
+                : unserved() ? Awaits::kVisit
+                             : Awaits::kHost,
       .age = origin.loop().now() - made_,
       .overloaded = origin.overloaded(other(colour_of(destination_.visitor.service)))};
   if (contact_ != nullptr) contact_->add_evidence(*this, evidence);

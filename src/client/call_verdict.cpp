@@ -20,8 +20,9 @@ std::optional<Failure> after_waiting(const CallEvidence& evidence) {
   if (!is_due) return std::nullopt;
   if (evidence.awaits != Awaits::kHost) return Failure{Fault::kTimeout};
   return Failure{.fault = Fault::kTimeout,
-                 .detail = "The service was reached, but its answer to this connection did not "
-                           "come. It may be waiting behind other transfers."};
+                 .detail =
+                     "The service was reached, but its answer to this connection did not "
+                     "come. It may be waiting behind other transfers."};
 }
 
 }  // namespace

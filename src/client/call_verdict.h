@@ -40,8 +40,8 @@ struct CallEvidence {
   Duration limit() const;
 };
 
-// The one place that gives a call's error, which blames only what was seen to fail. Nothing while it
-// may go on. See docs/protocol/visit.md.
+// The one place that gives a call's error, which blames only what was seen to fail. Nothing while
+// it may go on. See docs/protocol/visit.md.
 std::optional<Failure> verdict(const CallEvidence& evidence, Random& random);
 
 }  // namespace lh

@@ -18,8 +18,8 @@ constexpr Duration kTrustedFor = 10s;
 constexpr Duration kFirstSearchGap = 5s;
 constexpr Duration kLongestSearchGap = 5min;
 
-// One of a period that is still over an allowance away was found by a fast clock, and the owner need
-// not have published for that period yet.
+// One of a period that is still over an allowance away was found by a fast clock, and the owner
+// need not have published for that period yet.
 bool has_expired(const RosterView& view, Period period) {
   const Calendar calendar = view->calendar();
   return view.now() >= calendar.expiry(period) ||
@@ -28,7 +28,8 @@ bool has_expired(const RosterView& view, Period period) {
 
 // All that a session keeps of a descriptor. The cache has the whole.
 Fetched own_part(Fetched descriptor, const InstanceId& instance) {
-  descriptor.reading = DescriptorContents{{*find_instance(*descriptor.contents(), instance)}};
+  if (auto* contents = std::get_if<DescriptorContents>(&descriptor.reading))
+    std::erase_if(contents->instances, [&](const Instance& it) { return it.id != instance; });
   return descriptor;
 }
 

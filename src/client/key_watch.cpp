@@ -43,8 +43,8 @@ void KeyWatch::consider(const Fetched& found) {
 }
 
 bool KeyWatch::awaits_proof(Period period) const {
-  return challenged_at_ && !superseded_ && period != key_->period &&
-         period <= network_.present() && !network_.has_expired(period);
+  return challenged_at_ && !superseded_ && period != key_->period && period <= network_.present() &&
+         !network_.has_expired(period);
 }
 
 void KeyWatch::take_proof(const std::optional<HostKey>& proven) {

@@ -97,7 +97,9 @@ void Reception::consider(Visit& visit) {
     return;
   }
   if (const auto reason = objection(*visit.handshake)) return refuse(visit, *reason);
-  const Duty now = visit.handshake->hello().resume ? Duty::kServe : stopping_ ? Duty::kStandBy : duty();
+  const Duty now = visit.handshake->hello().resume ? Duty::kServe
+                   : stopping_                     ? Duty::kStandBy
+                                                   : duty();
   if (now == Duty::kServe) return admit(visit);
   now == Duty::kHold&& held_.size() < kMostHeld ? hold(visit) : refuse(visit, Reason::kStandingBy);
 }

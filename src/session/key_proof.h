@@ -6,8 +6,8 @@
 
 // A host's proof, inside a session, that it has a period's signing key.
 //
-// It is bound to the session's first handshake. A host chooses its tickets and its instance's id, so
-// a thief could copy those of the owner's host, and pass that host's proofs on as its own.
+// It is bound to the session's first handshake. A host chooses its tickets and its instance's id,
+// so a thief could copy those of the owner's host, and pass that host's proofs on as its own.
 namespace lh {
 
 class KeyProver {
