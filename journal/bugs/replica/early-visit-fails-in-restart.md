@@ -16,6 +16,6 @@ A host that stood by already gave one. One that is leaving now does too, where i
 
 To take the key back some seconds earlier would slow every restart, and would not help a take-over, which comes unannounced.
 
-**Left.** Both ends need 0.5.0 and the start of `steady`. A [ride](../../ride.md) is not freed, since a seat can forge the refusal of a blind hello. That takes two settings that are off by default.
+**Left.** Both ends need 0.5.0 and the start of `steady`. A [ride](../../ride.md) is not freed, since a seat can forge the refusal of a blind hello. But by reading, a ride sends no early data: its one seat does not second the descriptor in time.
 
-**Tests.** `test_winding_down.py::test_a_visit_with_early_data_outlives_a_hand_over` stops a host beside a standby, where a slow link makes the window wide. `test_a_ride_with_early_data_outlives_a_hand_over` is expected to fail.
+**Tests.** `test_winding_down.py::test_a_visit_with_early_data_outlives_a_hand_over` stops a host beside a standby, where a slow link makes the window wide.

@@ -311,7 +311,8 @@ def test_an_early_request_on_a_broken_path_outlives_its_hosts_stop(lab, network)
     assert read_exactly(stream, 2) == b"2?"
 
 
-def early_visits_at_a_hand_over(lab, network, *flags):
+@pytest.mark.parametrize("flags", [[], ["--separate-hello=false"]], ids=["plain", "riding"])
+def test_a_visit_with_early_data_outlives_a_hand_over(lab, network, flags):
     valve, client = Valve(lab), lab.client(network, *flags)
     first = first_host(lab, network, "--early-data", *flags, *valve.flags)
     ends = SimpleNamespace(host=first, client=client)
@@ -328,15 +329,4 @@ def early_visits_at_a_hand_over(lab, network, *flags):
         for _ in range(16):
             visits.append(pool.submit(ask, ends, b"?", 80))
             time.sleep(0.02)
-    return [visit.exception() or visit.result()[0] for visit in visits]
-
-
-def test_a_visit_with_early_data_outlives_a_hand_over(lab, network):
-    assert early_visits_at_a_hand_over(lab, network) == [0] * 16
-
-
-@known_issue
-def test_a_ride_with_early_data_outlives_a_hand_over(lab, network):
-    replies = early_visits_at_a_hand_over(lab, network, "--separate-hello=false")
-    with promised():
-        assert replies == [0] * 16
+    assert [visit.exception() or visit.result()[0] for visit in visits] == [0] * 16
