@@ -43,7 +43,9 @@ Not tried: a resume that pays more than the point asks. It needs nothing of the 
 
 ## Result
 
-When it is the host's own guard that dies, 1 of 64 seeds loses one stream of 60. With `ResumeRush` none did.
+On real processes, three runs of three kept all 220 streams, where 0.4.1 kept 166. They served 374, 404 and 428 of the 650 new visits, where 0.4.1 served 515: the resumes need 20 s of the line.
+
+In the simulation, when it is the host's own guard that dies, 1 of 64 seeds loses one stream of 60. With `ResumeRush` none did.
 
 ## Left
 

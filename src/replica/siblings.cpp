@@ -219,7 +219,7 @@ void Siblings::look_up() {
             .client_key = delegation ? std::optional(host_reader(*delegation)) : std::nullopt,
             .patience = origin_.patience(colour_, kToDirectory),
             // Or a dead host would stop the others for as long as the authorities are down.
-            .takes_unsure = lease_wants_lookup_ && !membership_.wants_lookup()});
+            .takes_unsure = membership_.is_private() && !membership_.siblings().empty()});
     lookup_->on_hint = [this](const Fetched& hint) {
       // Hosts with other keys are no siblings. Knocking at one with earlier keys would lead this
       // host's circuits to relays of a thief's choosing.

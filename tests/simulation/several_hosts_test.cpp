@@ -1,7 +1,6 @@
 // Hosts with the same keys, under random faults. LH_SCHEDULES sets how many schedules run, and
 // LH_FIRST_SEED where they start.
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "client/client.h"
@@ -521,11 +520,9 @@ bool serves_after_waking_alone(bool loses_authority) {
   return service.serving();
 }
 
-// A known issue: the promise is expected to fail.
-TEST(WokenHost, WithoutAuthoritiesAPrivateOneCanWaitForItsDeadSibling) {
-  ASSERT_TRUE(serves_after_waking_alone(false));
-  const bool serves = serves_after_waking_alone(true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(serves), "serves");
+TEST(WokenHost, APrivateOneOutlastsItsDeadSiblingWithOrWithoutAuthorities) {
+  EXPECT_TRUE(serves_after_waking_alone(false));
+  EXPECT_TRUE(serves_after_waking_alone(true));
 }
 
 }  // namespace

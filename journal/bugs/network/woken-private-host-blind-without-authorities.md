@@ -1,6 +1,4 @@
-# With the authorities down, a private host that wakes alone serves nobody
-
-**Open.** It breaks R18, H10 and S3. 0.4.0 has it too.
+# With the authorities down, a private host that wakes alone served nobody
 
 **Found by** a model tester.
 
@@ -12,6 +10,6 @@ A woken standby also never learned of a revocation that the dead host had publis
 **Cause,** by reading. A woken host looks its service up before it serves. No seat of a derived ring is sure, and that ring holds no descriptor, so there is neither a quorum nor a hint.
 A private host that knows of a sibling then looks again, in `Siblings::end_lookup`, since that one may have revoked a client. [Unsure seats count](../directory/private-stalls-without-authorities.md) only in a lookup that is made for the lease alone.
 
-**Fix.** None was tried: it was found too late to try one out before the release. A fix must also let the host learn of a revocation in the last period's descriptor.
+**Fix.** They count in every lookup of a private host that knows of another instance. An answer of "not found" goes on to the last period's descriptor, so a revocation there is learned for as long as that has not expired.
 
-**Test.** `WokenHost.WithoutAuthoritiesAPrivateOneCanWaitForItsDeadSibling` is expected to fail. Its control, with the authority up, must pass.
+**Test.** `WokenHost.APrivateOneOutlastsItsDeadSiblingWithOrWithoutAuthorities`.

@@ -28,4 +28,6 @@ Asking every two minutes would add a third as many circuits as there are visits 
 Seats could tell it, but only at points that a host does not keep by default. A rival could wait for a silent point, but a standby must take over in 30 s. None was built.
 
 **Test.** `SeveralHosts.*`, whose random test has passed 750 schedules, `Publisher.PassesNoRivalsRevisionUnseen` and `Successions.*`.
-`OneHost.ItCanMissARivalThatDiesAfterTakingOverWhileItsPointsWereCutOff` shows what is left.
+
+**Later.** Membership replaced that election, and closed what was left. A host that takes over now knocks at each instance in the descriptor before it publishes, and one that finds its points cut off looks again.
+The test of the gap became `OneHost.ItIsFoundIfARivalDiesAfterTakingOverWhileItsPointsWereCutOff`, which passes 60 trials of 60. Two hosts still serve together [while one finds the other silent](../../../docs/protocol/instances.md#roles).
