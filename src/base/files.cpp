@@ -2,11 +2,13 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <cerrno>
 #include <cstdio>
+#include <cstring>
 #include <system_error>
 
 #include "base/error.h"
@@ -70,11 +72,14 @@ bool create_unnamed(int folder, const Path& name, ByteSpan content) {
 
 std::string draft_of_new(const Path& path) { return path.string() + ".unfinished"; }
 
-bool create_from_draft(int folder, const Path& name, ByteSpan content) {
-  const std::string draft = draft_of_new(name);
+// Where no rename or link will do, it writes the file itself, while its locked draft stands by.
+bool create_from_draft(int folder, const Path& path, ByteSpan content) {
+  remove_linked_draft(path);
+  const std::string draft = draft_of_new(path.filename());
   const LockedFile file(folder, draft);
-  return file && write_all(file.get(), content) &&
-         rename_new(folder, draft.c_str(), folder, name.c_str(), Claim::kLock);
+  if (!file || !write_all(file.get(), content)) return false;
+  return rename_new(folder, draft.c_str(), folder, path.filename().c_str()) ||
+         (errno == EOPNOTSUPP && sync_folder(folder) && write_new(path, content));
 }
 
 bool finish_creating(const Path& path, bool created) {
@@ -130,7 +135,18 @@ void remove_file(const Path& path) {
 
 void remove_linked_draft(const Path& path) {
   const Path draft = draft_of_new(path);
-  if (std::error_code absent; equivalent(draft, path, absent)) unlink(draft.c_str());
+  const FileDescriptor held(open(draft.c_str(), O_WRONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  if (!held || TEMP_FAILURE_RETRY(flock(held.get(), LOCK_EX)) != 0) return;
+  auto whole = read_file(draft);
+  auto part = whole ? read_file(path) : std::nullopt;
+  if (std::error_code absent; equivalent(draft, path, absent)) {
+    unlink(draft.c_str());
+  } else if (whole && part && text_of(*whole).starts_with(text_of(*part))) {
+    std::ignore = rename(draft.c_str(), path.c_str());
+  }
+  for (auto* secret : {&whole, &part}) {
+    if (*secret) explicit_bzero((*secret)->data(), (*secret)->size());
+  }
 }
 
 // One name for every draft, so that what a crash left of an old key or roster goes with the next.
@@ -173,7 +189,7 @@ bool create_file(const Path& path, ByteSpan content) {
   const Path name = path.filename();
   return finish_creating(
       path, folder && (create_unnamed(folder.get(), name, content) ||
-                       (errno == EOPNOTSUPP && create_from_draft(folder.get(), name, content))));
+                       (errno == EOPNOTSUPP && create_from_draft(folder.get(), path, content))));
 }
 
 bool export_file(const Path& path, ByteSpan content) {

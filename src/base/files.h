@@ -34,7 +34,7 @@ void replace_file(const Path& path, ByteSpan content, IfUnsynced left = IfUnsync
 // As `create_file`, for a secret that must never be under another name. In place of a draft, a
 // killed writer leaves a part of the file itself, so its format must show a cut.
 [[nodiscard]] bool export_file(const Path& path, ByteSpan content);
-// On NFS and FUSE, a kill inside `create_file` can leave its draft as a second name of the file.
+// Waits for a `create_file` under way, or finishes one that was killed after it had taken the name.
 void remove_linked_draft(const Path& path);
 
 // A short text that is kept in the name of an empty file, PATH-TEXT. Once there is one, another of

@@ -8,19 +8,6 @@
 #include <cstdio>
 
 namespace lh {
-namespace {
-
-// Not the folder's own lock, which a daemon holds on its state for as long as it runs.
-constexpr const char* kRenameLock = ".lanternhouse-lock";
-
-bool rename_under_lock(int from_folder, const char* from, int to_folder, const char* to) {
-  const LockedFile lock(to_folder, kRenameLock);
-  if (!lock) return false;
-  struct stat taken {};
-  if (fstatat(to_folder, to, &taken, AT_SYMLINK_NOFOLLOW) == 0) errno = EEXIST;
-  return errno == ENOENT && renameat(from_folder, from, to_folder, to) == 0;
-}
-
 bool rename_over_own(int from_folder, const char* from, int to_folder, const char* to) {
   if (!FileDescriptor(openat(to_folder, to, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600)))
     return false;
@@ -30,8 +17,6 @@ bool rename_over_own(int from_folder, const char* from, int to_folder, const cha
   errno = code;
   return false;
 }
-
-}  // namespace
 
 // Only whoever has locked the file may remove or rename it. So a lock counts only if the file still
 // has the name afterwards.
@@ -73,16 +58,15 @@ bool LockedFile::names(const FileDescriptor& file) const {
 
 // NFS and most FUSE file systems refuse the flag, FAT has no links, and exFAT through FUSE has
 // neither.
-bool rename_new(int from_folder, const char* from, int to_folder, const char* to, Claim claim) {
+bool rename_new(int from_folder, const char* from, int to_folder, const char* to) {
   if (renameat2(from_folder, from, to_folder, to, RENAME_NOREPLACE) == 0) return true;
   if (errno != EINVAL) return false;
   if (linkat(from_folder, from, to_folder, to, 0) == 0) {
     unlinkat(from_folder, from, 0);
     return true;
   }
-  if (errno != EPERM && errno != EOPNOTSUPP && errno != ENOSYS) return false;
-  const auto rename = claim == Claim::kLock ? rename_under_lock : rename_over_own;
-  return rename(from_folder, from, to_folder, to);
+  if (errno == EPERM || errno == ENOSYS) errno = EOPNOTSUPP;
+  return false;
 }
 
 // EINVAL is the answer of a file system that has no such call, such as a disc's.

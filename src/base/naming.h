@@ -29,13 +29,12 @@ class LockedFile {
   FileDescriptor file_;
 };
 
-// What keeps a name free where the file system cannot rename without replacing. A lock keeps out
-// only our own writers. An empty file keeps out every program, but a crash can leave it there.
-enum class Claim : std::uint8_t { kLock, kEmptyFile };
-
-// As renameat, but it fails with EEXIST rather than replace a file.
-[[nodiscard]] bool rename_new(int from_folder, const char* from, int to_folder, const char* to,
-                              Claim claim);
+// As renameat, but it fails with EEXIST rather than replace a file, and with EOPNOTSUPP if the file
+// system cannot do that in one step.
+[[nodiscard]] bool rename_new(int from_folder, const char* from, int to_folder, const char* to);
+// For such a file system. It first takes the name with an empty file, which a crash can leave.
+[[nodiscard]] bool rename_over_own(int from_folder, const char* from, int to_folder,
+                                   const char* to);
 
 // Returns once the folder's names are on disk, as far as its file system can be asked.
 [[nodiscard]] bool sync_folder(int folder);

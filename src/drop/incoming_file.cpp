@@ -139,9 +139,13 @@ Path IncomingFile::keep(const std::string& name) {
   const FileDescriptor folder = open_folder(path_);
   const auto [stem, extension] = split_extension(name);
   std::string kept = name;
-  for (int copy = 2; !rename_new(folder_.get(), temporary_.c_str(), folder.get(), kept.c_str(),
-                                 Claim::kEmptyFile);
-       ++copy) {
+  const auto take_name = [&] {
+    const char* from = temporary_.c_str();
+    return rename_new(folder_.get(), from, folder.get(), kept.c_str()) ||
+           (errno == EOPNOTSUPP &&
+            rename_over_own(folder_.get(), from, folder.get(), kept.c_str()));
+  };
+  for (int copy = 2; !take_name(); ++copy) {
     if (errno != EEXIST) fail("name");
     kept = fmt::format("{} ({}){}", stem, copy, extension);
   }

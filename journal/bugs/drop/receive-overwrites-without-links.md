@@ -14,3 +14,7 @@
 `test_failed_writes.py::test_with_no_links_a_new_key_replaces_no_file_of_another_program` is expected to fail.
 
 **Test.** `test_receive.py::test_with_no_links_a_file_that_another_program_makes_is_kept`.
+
+**In 0.5.0** keys need no rename there. The writer takes the name exclusively and writes into that file, while its whole draft stays beside it, locked. A reader waits for that lock, and after a kill it finishes the file from the draft. The folder's lock file is gone.
+Each key is now read twice. A power cut that leaves other bytes than a part of the key is reported as damage, with the whole draft beside it.
+The old test's other program overwrote whatever it found, which no writer can survive. It now creates its file exclusively, before each of the writer's calls in turn, and that test fails with 0.4.1. `test_with_no_links_a_killed_writer_leaves_no_damaged_key` has the kills.

@@ -6,10 +6,12 @@ import re
 import resource
 import signal
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import pytest
-from harness import BINARY, eventually, known_issue, promised, run
+from harness import BINARY, eventually, run
 from harness.drops import through_fuse
 from acl.test_client_lists import faulty_syncs
 from authority.test_recovery import STRANGER, recovery, seen_by
@@ -146,35 +148,62 @@ def test_signers_that_run_at_once_lose_no_generation(lab, network):
         assert sorted(pool.map(generation, range(4))) == list("1234")
 
 
+def as_on_exfat(*faults):
+    refusing = [*failing("renameat2", None, "error=EINVAL"), "--inject=linkat:error=EPERM"]
+    return [*refusing, *(f"--inject={fault}" for fault in faults)]
+
+
 def test_a_key_is_stored_on_a_file_system_with_no_links_and_no_flags_in_a_rename(medium):
-    exfat = [*failing("renameat2", None, "error=EINVAL"), "--inject=linkat:error=EPERM"]
-    # Each then finds the name free, unless it is kept out until another has taken it.
-    exfat.append("--inject=renameat:delay_enter=300ms")
+    # Each then finds the name free or the file empty, unless it is kept out until that is whole.
+    exfat = as_on_exfat("write:delay_enter=300ms")
     run("service", "key", "--state", medium, "first", prefix=exfat)
     words = ["service", "key", "--state", medium, "tips"]
-    with ThreadPoolExecutor(4) as pool:
-        printed = set(pool.map(lambda _: run(*words, prefix=exfat).stdout, range(4)))
+
+    def address(number):
+        time.sleep(0.15 * number)
+        return run(*words, prefix=exfat).stdout
+
+    with ThreadPoolExecutor(6) as pool:
+        printed = set(pool.map(address, range(6)))
     assert printed == {run(*words).stdout}
     eventually(lambda: files_in(medium / "keys") == ["first.key", "tips.key"])
 
 
-@known_issue
+@pytest.mark.parametrize("call", ["write", "fsync"])
+def test_with_no_links_a_killed_writer_leaves_no_damaged_key(lab, call):
+    for number in itertools.count(1):
+        words = ["service", "key", "--state", state := lab.folder("state"), "tips"]
+        killing = as_on_exfat(f"{call}:signal=KILL:when={number}")
+        status = run(*words, prefix=killing, status=None).returncode
+        assert run(*words, prefix=as_on_exfat()).stdout == run(*words).stdout
+        assert files_in(state / "keys") == ["tips.key"]
+        if status == 0:
+            break
+    assert number > 3
+
+
 def test_with_no_links_a_new_key_replaces_no_file_of_another_program(lab):
-    state, trace = lab.folder("state"), lab.folder("trace") / "calls"
-    exfat = [*failing("renameat2", None, "error=EINVAL"), "--inject=linkat:error=EPERM"]
-    exfat += ["--inject=renameat:delay_enter=600s", "-o", trace]
-    trace.touch()
-    words = [*exfat, BINARY, "service", "key", "--state", state, "tips"]
-    with subprocess.Popen(words, stdout=subprocess.PIPE) as tracer:
-        try:
-            eventually(lambda: re.search(r"renameat\(.*tips.key", trace.read_text()), "the rename")
-            (state / "keys/tips.key").write_bytes(b"theirs")
-        finally:
-            # The rename then goes on.
-            tracer.kill()
-        tracer.stdout.read()
-    with promised():
-        assert (state / "keys/tips.key").read_bytes() == b"theirs"
+    """That program comes before each call that makes a file's name, or gives one its content."""
+    for call, number in itertools.product(["renameat", "write", "fsync"], range(1, 6)):
+        state, trace = lab.folder("state"), lab.folder("trace") / "calls"
+        (state / "keys").mkdir()
+        trace.touch()
+        pause = as_on_exfat(f"{call}:delay_enter=600s:when={number}")
+        words = [*pause, "-o", trace, BINARY, "service", "key", "--state", state, "tips"]
+        is_theirs = False
+        with subprocess.Popen(words, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as tracer:
+            try:
+                eventually(
+                    lambda: trace.read_text().count(f" {call}(") >= number
+                    or tracer.poll() is not None
+                )
+                with suppress(FileExistsError), open(state / "keys/tips.key", "xb") as file:
+                    is_theirs = file.write(b"theirs") > 0
+            finally:
+                # The call then goes on.
+                tracer.kill()
+            tracer.stdout.read()
+        assert ((state / "keys/tips.key").read_bytes() == b"theirs") == is_theirs, (call, number)
 
 
 def test_a_key_is_stored_where_a_folder_cannot_be_synced(lab):
