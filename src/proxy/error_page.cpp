@@ -30,6 +30,12 @@ std::string response_head(const FaultInfo& info, const std::string& extra, std::
       info.http_status, reason_phrase(info.http_status), size, info.name, extra);
 }
 
+std::string plain_response(const FaultInfo& info, const std::string& paragraphs,
+                           std::string_view method = "") {
+  const std::string body = page(info, "", paragraphs);
+  return response_head(info, "", body.size()) + (method == "HEAD" ? "" : body);
+}
+
 }  // namespace
 
 std::string error_response(const Failure& failure, std::string_view method, std::string_view host) {
@@ -69,63 +75,59 @@ std::string redirect_response(std::string_view method, std::string_view url) {
 std::string bad_request_response() {
   constexpr FaultInfo kInfo{
       .name = "bad_request", .http_status = 400, .title = "This is not a site's address"};
-  const std::string body =
-      page(kInfo, "",
-           paragraph("Only .lantern addresses can be opened here, and there is no search.") +
-               paragraph("If you opened the proxy's own address, set it as your browser's HTTP "
-                         "proxy instead. A malformed or very long request also gets this page."));
-  return response_head(kInfo, "", body.size()) + body;
+  return plain_response(
+      kInfo, paragraph("Only .lantern addresses can be opened here, and there is no search.") +
+                 paragraph("If you opened the proxy's own address, set it as your browser's HTTP "
+                           "proxy instead. A malformed or very long request also gets this page."));
 }
 
 std::string not_forwarded_response() {
   constexpr FaultInfo kInfo{
       .name = "not_forwarded", .http_status = 501, .title = "This request ends at the proxy"};
-  const std::string body =
-      page(kInfo, "", paragraph("Its Max-Forwards is 0, and the proxy itself serves nothing."));
-  return response_head(kInfo, "", body.size()) + body;
+  return plain_response(kInfo,
+                        paragraph("Its Max-Forwards is 0, and the proxy itself serves nothing."));
 }
 
 std::string bad_gateway_response(std::string_view method) {
   constexpr FaultInfo kInfo{
       .name = "bad_response", .http_status = 502, .title = "The site's answer cannot be read"};
-  const std::string body =
-      page(kInfo, "",
-           paragraph("The site answered, but not in valid HTTP. This port may be for another "
-                     "protocol, such as HTTPS.") +
-               paragraph("Your request may have taken effect."));
-  return response_head(kInfo, "", body.size()) + (method == "HEAD" ? "" : body);
+  return plain_response(
+      kInfo,
+      paragraph("The site answered, but not in valid HTTP. This port may be for another "
+                "protocol, such as HTTPS.") +
+          paragraph("Your request may have taken effect."),
+      method);
 }
 
 std::string wrong_port_response() {
   constexpr FaultInfo kInfo{
       .name = "bad_request", .http_status = 400, .title = "This port is a SOCKS proxy"};
-  const std::string body =
-      page(kInfo, "",
-           paragraph("Your program spoke HTTP to it. Set it as a SOCKS5 proxy, with names resolved "
-                     "by the proxy (socks5h://), or use the HTTP proxy's port, which is usually "
-                     "9451. 'lanternhouse status' shows both."));
-  return response_head(kInfo, "", body.size()) + body;
+  return plain_response(
+      kInfo,
+      paragraph("Your program spoke HTTP to it. Set it as a SOCKS5 proxy, with names resolved "
+                "by the proxy (socks5h://), or use the HTTP proxy's port, which is usually "
+                "9451. 'lanternhouse status' shows both."));
 }
 
 std::string incomplete_response(std::string_view method) {
   constexpr FaultInfo kInfo{
       .name = "incomplete", .http_status = 502, .title = "Your upload did not arrive"};
-  const std::string body =
-      page(kInfo, "",
-           paragraph("The connection broke before all of it had been sent, so the site got at most "
-                     "a part.") +
-               paragraph("Send it again."));
-  return response_head(kInfo, "", body.size()) + (method == "HEAD" ? "" : body);
+  return plain_response(
+      kInfo,
+      paragraph("The connection broke before all of it had been sent, so the site got at most "
+                "a part.") +
+          paragraph("Send it again."),
+      method);
 }
 
 std::string in_doubt_response(std::string_view method) {
   constexpr FaultInfo kInfo{
       .name = "in_doubt", .http_status = 502, .title = "Your request may have arrived"};
-  const std::string body =
-      page(kInfo, "",
-           paragraph("The connection broke after the request was sent, and before any answer.") +
-               paragraph("Check on the site whether it took effect before you send it again."));
-  return response_head(kInfo, "", body.size()) + (method == "HEAD" ? "" : body);
+  return plain_response(
+      kInfo,
+      paragraph("The connection broke after the request was sent, and before any answer.") +
+          paragraph("Check on the site whether it took effect before you send it again."),
+      method);
 }
 
 }  // namespace lh
