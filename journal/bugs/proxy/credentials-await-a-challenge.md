@@ -20,6 +20,6 @@ Both keep their connection for a whole command, so each command is one identity,
 
 **Cost.** Each such command makes a first visit: 14.5 link round trips, and not 7. Credentials that are sent unasked, or SOCKS, keep a session between commands.
 
-**Left.** Any other program that waits for a challenge, or curl with another `User-Agent`, still has the identity of those with none. The manual says so.
+**Left.** Any other program that waits for a challenge, or curl with another `User-Agent`, still has the identity of those with none. `test_another_programs_credentials_that_await_a_challenge_share_nothing` is expected to fail.
 
 **Test.** `test_proxy.py::test_credentials_that_await_a_challenge_share_nothing`, and `HttpProxy.AProgramThatMayKeepBackItsCredentialsSharesOnlyWithinItsConnection`.

@@ -14,6 +14,6 @@ Serving every site as HTTPS, with a certificate that the profile trusts, would c
 
 **Cost.** An `https://` URL waits for one more visit. A restart of the client gives the door a new secret, which ends a sign-in by `__Host-` cookie in Chromium.
 
-**Left.** The directive in a `<meta>` tag, scripts that name such a cookie in Chromium, and links to `https://`. The guide names them.
+**Left.** The directive in a `<meta>` tag, scripts that name such a cookie in Chromium, and links to `https://`. The guide names them, and the first two are expected failures.
 
 **Test.** `test_browse_https_sites.py`, and `BrowserHeaders.*`.

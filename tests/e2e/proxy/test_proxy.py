@@ -11,6 +11,7 @@ from contextlib import closing, suppress
 import pytest
 from harness.backends import echo
 from harness.clocks import wrong_by
+from harness.known import known_issue, promised
 from harness.program import PATIENCE, eventually, run
 from harness.socks import SocksError, read_all, read_exactly
 
@@ -220,6 +221,16 @@ def test_credentials_that_await_a_challenge_share_nothing(lab, network, address)
         git = ["git", "-c", f"http.proxy=http://{user}127.0.0.1:{client.http_port}"]
         subprocess.run([*git, "ls-remote", url], capture_output=True, timeout=PATIENCE)
     assert client.status()["cached_descriptors"] == 5
+
+
+@known_issue
+def test_another_programs_credentials_that_await_a_challenge_share_nothing(lab, network, address):
+    client = lab.client(network)
+    for user in ("ann", "bob"):
+        login = ["--user-agent", "other/1", "--proxy-anyauth", "--proxy-user", f"{user}:x"]
+        assert client.curl(f"http://{address}/", *login, http=True).stdout == b"hello"
+    with promised():
+        assert client.status()["cached_descriptors"] == 2
 
 
 def test_throwaway_credentials_do_not_push_out_a_used_session(lab, network, address):

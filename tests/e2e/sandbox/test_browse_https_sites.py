@@ -3,11 +3,14 @@
 import queue
 import shutil
 import subprocess
+import time
 from urllib.parse import unquote
 
 import pytest
 from harness import BINARY, PATIENCE, run
+from harness.known import known_issue, promised
 
+PLAIN_HEAD = b"HTTP/1.1 200 OK\nContent-Type: text/html\n\n"
 HEAD = b"""HTTP/1.1 200 OK
 Content-Type: text/html
 Content-Security-Policy: upgrade-insecure-requests
@@ -24,24 +27,50 @@ def wrapper(lab, name, text):
     return program
 
 
-@pytest.mark.parametrize("name", ["chromium", "firefox-esr"])
-def test_a_page_gets_its_parts_and_its_sign_in_lasts(lab, network, client, name):
+def requests_of(lab, network, client, name, response):
+    """Browses a site that always gives that response, and queues the heads after the first."""
+
     def site(stream):
         with stream.makefile("rb") as lines:
             head = list(iter(lambda: lines.readline().strip(), b""))
-        if head and b"/part" in head[0]:
-            parts.put(head)
-        stream.sendall(HEAD + b"<script src=/part></script>")
+        if head and b"favicon" not in head[0]:
+            heads.put(head)
+        stream.sendall(response + b"<script src=/part></script>")
 
     if not shutil.which(name):
         pytest.skip(f"{name} is not installed")
-    parts = queue.Queue()
+    heads = queue.Queue()
     address = lab.host(network, {80: lab.backend(site)}).address
     browser = wrapper(lab, name, f'exec {name} --headless "$@"')
     words = [BINARY, "browse", "--state", client.state, "--browser", browser, address]
     process = lab.enter_context(subprocess.Popen(words))
     lab.callback(process.terminate)
-    assert b"Cookie: __Host-session=1; __Secure-token=2" in parts.get(timeout=2 * PATIENCE)
+    heads.get(timeout=2 * PATIENCE)
+    return heads
+
+
+@pytest.mark.parametrize("name", ["chromium", "firefox-esr"])
+def test_a_page_gets_its_parts_and_its_sign_in_lasts(lab, network, client, name):
+    part = requests_of(lab, network, client, name, HEAD).get(timeout=PATIENCE)
+    assert b"Cookie: __Host-session=1; __Secure-token=2" in part
+
+
+@known_issue
+def test_firefox_gets_the_parts_of_a_page_whose_own_tag_asks_for_upgrades(lab, network, client):
+    tag = b"<meta http-equiv=Content-Security-Policy content=upgrade-insecure-requests>"
+    heads = requests_of(lab, network, client, "firefox-esr", PLAIN_HEAD + tag)
+    time.sleep(5)
+    with promised():
+        assert not heads.empty()
+
+
+@known_issue
+def test_chromium_keeps_a_prefixed_cookie_that_a_script_sets(lab, network, client):
+    script = b"<script>document.cookie = '__Host-a=1; Secure; Path=/'; fetch('/next')</script>"
+    heads = requests_of(lab, network, client, "chromium", PLAIN_HEAD + script)
+    both = heads.get(timeout=PATIENCE) + heads.get(timeout=PATIENCE)
+    with promised():
+        assert b"Cookie: __Host-a=1" in both
 
 
 def test_https_to_a_site_without_it_opens_a_page_that_points_to_http(lab, network, client):
