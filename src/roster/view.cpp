@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "base/log.h"
+#include "roster/classes.h"
 #include "roster/format1.h"
 #include "roster/parameters.h"
 #include "wire/stored.h"
@@ -237,6 +238,16 @@ std::optional<std::string> RosterView::too_old() const {
   const WallTime fixed_until = roster_->time() + roster_->parameters().settling;
   if (!unmet || unmet->from > std::min(now(), fixed_until)) return std::nullopt;
   return fmt::format("{}, which requires capability {}", kTooOld, name_of(unmet->capability));
+}
+
+std::optional<std::string> RosterView::too_new() const {
+  const RosterState& state = roster_->state();
+  const auto start = voted_value(state, kStartOfFixes).value_or(kNever);
+  if (!has_opened(state) || time_from(start) <= now()) return std::nullopt;
+  return fmt::format(
+      "this release must wait until the network's capability fixes1 starts, {}; run 0.4.1 until "
+      "then",
+      start == kNever ? "for which no time is set" : "at " + format_time(time_from(start)));
 }
 
 std::optional<std::string> RosterView::upgrade_notice() const {
