@@ -10,8 +10,6 @@ namespace {
 
 constexpr Duration kProbeGap = 2s;
 constexpr Duration kBacklogPause = 5ms;
-constexpr std::size_t kMostWindow = 64;
-constexpr Duration kLongQueue = 2s;
 // Well inside the time that a client gives a connection.
 constexpr Duration kLongestAwaited = 15s;
 constexpr Duration kLongestStall = 60s;
@@ -50,6 +48,7 @@ Backend::Backend(Loop& loop, SocketAddress address, std::optional<HostName> name
       address_(std::move(address)),
       name_(std::move(name)),
       commons_(std::move(commons)),
+      window_(commons_->window_of(address_)),
       next_probe_(loop) {
   probe();
 }
@@ -67,11 +66,15 @@ bool Backend::is_distant() const {
   return !built_in_ && unseen_ && endpoint != nullptr && !endpoint->is_loopback();
 }
 
+void Backend::move_to(const SocketAddress& address) {
+  if (std::exchange(address_, address) != address) window_ = commons_->window_of(address);
+}
+
 void Backend::look() {
   looks_.spend(loop_.now());
   const auto is_seen = [this](const SocketAddress& it) { return loop_.seen_listening(it); };
   const auto named = std::ranges::find_if(named_, is_seen);
-  if (named != named_.end()) address_ = *named;
+  if (named != named_.end()) move_to(*named);
   const bool seen = name_ ? named != named_.end() : is_seen(address_);
   if (seen) {
     unseen_ = false;
@@ -98,7 +101,7 @@ void Backend::probe() {
     std::ranges::transform(found, found.begin(), as_dialled);
     if (found.empty() || std::ranges::is_permutation(found, named_)) return;
     named_ = std::move(found);
-    address_ = named_.front();
+    move_to(named_.front());
     unseen_ = true;
     probe_moves_ = 0;
     try_address();
@@ -121,7 +124,7 @@ bool Backend::move_on(const SocketAddress& failed, std::size_t& moves) {
   // Another dial may have moved on already.
   if (address_ != failed) return true;
   const auto at = std::ranges::find(named_, std::get<Endpoint>(failed)) - named_.begin();
-  address_ = named_[(at + 1) % named_.size()];
+  move_to(named_[(at + 1) % named_.size()]);
   unseen_ = true;
   return true;
 }
@@ -155,51 +158,26 @@ void Backend::probe_soon() {
   if (!next_probe_.running()) next_probe_.start(kProbeGap, [this] { probe(); });
 }
 
-bool Backend::backed_up() const {
-  return has_queue() && loop_.now() - queue_.front()->began_ >= kLongQueue;
-}
-
-void Backend::hold(bool held) {
-  if (std::exchange(held_, held) && !held) give_turns(0s);
-}
-
-void Backend::give_turns(Duration pause) {
-  if (held_) return;
-  const std::size_t most = is_distant() ? 1 : window_;
-  for (auto next = queue_.begin(); next != queue_.end() && trying_ < most; ++next) {
-    BackendDial& dial = **next;
-    if (std::exchange(dial.trying_, true)) continue;
-    ++trying_;
-    dial.step_.start(pause, [&dial] { dial.take_turn(); });
-  }
-}
-
 BackendDial::BackendDial(std::shared_ptr<Backend> backend, Workers& workers, OpenFiles::Lease file,
-                         bool awaiting, const std::optional<ByteArray<16>>& alias,
-                         const std::optional<DhPublic>& client)
+                         const Caller& caller)
     : backend_(std::move(backend)),
-      alias_(alias),
-      client_(client),
+      caller_(caller),
       workers_(workers),
       file_(std::move(file)),
-      began_(backend_->loop_.now()),
       step_(backend_->loop_),
       limit_(backend_->loop_) {
-  limit_.start(awaiting ? kLongestAwaited : kLongestStall,
-               [this, awaiting] { awaiting ? on_failed(true) : review(); });
-  if (!backend_->has_queue() && !backend_->held_ && !backend_->is_distant()) {
-    connect();
-    return;
-  }
-  place_ = backend_->queue_.insert(backend_->queue_.end(), this);
-  backend_->give_turns(0s);
+  limit_.start(caller.awaits ? kLongestAwaited : kLongestStall,
+               [this] { caller_.awaits ? on_failed(true) : review(); });
+  const bool is_free = !backend_->is_distant() && !caller.max_dials;
+  is_free && backend_->window_->is_clear(false) ? connect() : join_queue();
 }
 
-BackendDial::~BackendDial() {
-  if (!place_) return;
-  backend_->queue_.erase(*place_);
-  if (trying_) --backend_->trying_;
-  backend_->give_turns(0s);
+void BackendDial::join_queue() {
+  const DialWindow::Terms terms{caller_.alias, backend_->is_distant(), caller_.max_dials};
+  turn_.emplace(backend_->window_, backend_->loop_, terms, [this](Time at) {
+    if (!is_wanted()) return on_failed(true);
+    step_.start_at(tries_ > 0 ? at + kBacklogPause : at, [this] { connect(); });
+  });
 }
 
 void BackendDial::review() {
@@ -208,28 +186,24 @@ void BackendDial::review() {
   limit_.start_at(end, [this] { review(); });
 }
 
-void BackendDial::take_turn() { is_wanted() ? connect() : on_failed(true); }
-
 void BackendDial::connect() {
   if (backend_->built_in_) return step_.start(0s, [this] { call_built_in(); });
   address_ = backend_->address_;
-  const auto source = alias_ ? loopback_source(*alias_, address_) : std::nullopt;
-  if (backend_->is_distant()) {
-    // Every other dial waits for this one, and a worker would add two turns of the loop to it.
-    turn_.emplace(backend_->commons_->record_of(place_of(address_)), backend_->loop_,
-                  [this, source] { await(*dial(backend_->loop_, address_, source)); });
-    return;
-  }
+  const auto source =
+      caller_.dials_from_alias ? loopback_source(caller_.alias, address_) : std::nullopt;
+  // Other dials wait for this one, and a worker would add two turns of the loop to it.
+  if (turn_) return await(*dial(backend_->loop_, address_, source));
   workers_.compute(
       [&loop = backend_->loop_, address = address_, source] { return dial(loop, address, source); },
       lifetime_.guard([this](std::unique_ptr<Dialling> begun) { await(*begun); }));
 }
 
 void BackendDial::call_built_in() {
-  auto pipe = backend_->built_in_(alias_.value_or(ByteArray<16>{}), client_);
+  ++tries_;
+  auto pipe = backend_->built_in_(caller_.alias, caller_.client);
   if (!pipe) return wait();
   backend_->last_taken_ = backend_->loop_.now();
-  hand_over(std::move(pipe));
+  hand_over(std::move(pipe), {});
 }
 
 void BackendDial::await(Dialling& begun) {
@@ -251,11 +225,11 @@ void BackendDial::connected(std::error_code error) {
   const bool is_distant = backend_->is_distant();
   const Duration measured = is_distant ? socket_->progress().round_trip : Duration();
   backend_->patience_.note(backend_->last_taken_ - dialled_, measured, is_distant);
-  if (place_) backend_->window_ = std::min(backend_->window_ + 1, kMostWindow);
-  hand_over(pipe_of(std::move(socket_)));
+  hand_over(pipe_of(std::move(socket_)), measured);
 }
 
-void BackendDial::hand_over(std::unique_ptr<Pipe> pipe) {
+void BackendDial::hand_over(std::unique_ptr<Pipe> pipe, Duration round_trip) {
+  if (turn_) turn_->note_success(round_trip);
   pipe->hold(std::move(file_));
   on_connected(std::move(pipe));
 }
@@ -268,11 +242,8 @@ void BackendDial::time_out() {
 
 void BackendDial::wait() {
   socket_.reset();
-  turn_.reset();
-  if (!place_) place_ = backend_->queue_.insert(backend_->queue_.end(), this);
-  if (std::exchange(trying_, false)) --backend_->trying_;
-  backend_->window_ = 1;
-  backend_->give_turns(kBacklogPause);
+  backend_->window_->note_loss();
+  turn_ ? turn_->requeue() : join_queue();
 }
 
 }  // namespace lh

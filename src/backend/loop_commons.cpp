@@ -35,20 +35,6 @@ std::string place_of(const SocketAddress& address) {
   return (unknown ? std::get<Path>(address) : real).string();
 }
 
-DialTurn::DialTurn(std::shared_ptr<BackendRecord> record, Loop& loop, Task on_turn)
-    : record_(std::move(record)), loop_(loop), on_turn_(lifetime_.guard(std::move(on_turn))) {
-  const std::scoped_lock lock(record_->turns_mutex);
-  place_ = record_->turns.insert(record_->turns.end(), this);
-  if (record_->turns.size() == 1) wake();
-}
-
-DialTurn::~DialTurn() {
-  const std::scoped_lock lock(record_->turns_mutex);
-  const bool was_first = place_ == record_->turns.begin();
-  record_->turns.erase(place_);
-  if (was_first && !record_->turns.empty()) record_->turns.front()->wake();
-}
-
 std::shared_ptr<BackendRecord> LoopCommons::record_of(const std::string& place) {
   const std::scoped_lock lock(mutex_);
   if (auto known = records_[place].lock()) return known;
@@ -60,6 +46,11 @@ std::shared_ptr<BackendRecord> LoopCommons::record_of(const std::string& place) 
     kept_ = records_.size();
   }
   return made;
+}
+
+std::shared_ptr<DialWindow> LoopCommons::window_of(const SocketAddress& address) {
+  const auto record = record_of(place_of(address));
+  return {record, &record->dials};
 }
 
 std::vector<std::string> LoopCommons::places_occupied(Time since) const {

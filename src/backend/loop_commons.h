@@ -1,19 +1,17 @@
 #pragma once
 
 #include <atomic>
-#include <list>
 #include <map>
 #include <mutex>
 #include <set>
 
+#include "backend/dial_window.h"
 #include "base/random.h"
 #include "crypto/secret.h"
 #include "runtime/loop.h"
 #include "wire/instance.h"
 
 namespace lh {
-
-class DialTurn;
 
 // One name for a backend, however it was spelled.
 std::string place_of(const SocketAddress& address);
@@ -31,33 +29,14 @@ struct BackendRecord {
   // The last look found some: see Loop::unattended_callers.
   std::atomic<bool> has_unattended_callers;
 
-  std::mutex turns_mutex;
-  std::list<DialTurn*> turns;
-};
-
-// A place in the line to dial one backend. The turn lasts until this is destroyed.
-class DialTurn {
- public:
-  // `on_turn` comes on that loop, and never inside this call.
-  DialTurn(std::shared_ptr<BackendRecord> record, Loop& loop, Task on_turn);
-  DialTurn(const DialTurn&) = delete;
-  DialTurn& operator=(const DialTurn&) = delete;
-  ~DialTurn();
-
- private:
-  void wake() { loop_.defer(on_turn_); }
-
-  const std::shared_ptr<BackendRecord> record_;
-  Loop& loop_;
-  Lifetime lifetime_;
-  const Task on_turn_;
-  std::list<DialTurn*>::iterator place_;
+  DialWindow dials;
 };
 
 // What all the loops of one host share. Any of their threads may use it.
 class LoopCommons {
  public:
   std::shared_ptr<BackendRecord> record_of(const std::string& place);
+  std::shared_ptr<DialWindow> window_of(const SocketAddress& address);
   // Those whose record shows a reason to leave a probe unanswered, since then.
   std::vector<std::string> places_occupied(Time since) const;
   // Whether any backend may be serving a visitor now.

@@ -30,18 +30,8 @@ class PortHealth::Visitors {
   Visitors& operator=(const Visitors&) = delete;
   ~Visitors() { servers_.visited.erase(place_); }
 
-  // Visitors to every port wait while any probe wants them to.
-  void count_holder(bool holds) {
-    const bool before = holders > 0;
-    holds ? ++holders : --holders;
-    if (before == (holders > 0)) return;
-    for (PortHealth* port : ports) port->backend_->hold(holders > 0);
-  }
-
   BackendUse use;
-  std::list<PortHealth*> ports;
   std::size_t probes = 0;
-  std::size_t holders = 0;
 
  private:
   Servers& servers_;
@@ -113,8 +103,7 @@ PortHealth::PortHealth(Loop& loop, Servers& servers, const Port& port,
         loop, *backend_, [this]() -> BackendUse& { return visitors_->use; }, *request);
     probe_->could_yield = [this] { return could_yield(); };
     probe_->on_change = [this] {
-      const bool wants = probe_->wants_room();
-      if (std::exchange(wants_room_, wants) != wants) visitors_->count_holder(wants);
+      review_hold();
       on_change();
     };
   }
@@ -122,31 +111,26 @@ PortHealth::PortHealth(Loop& loop, Servers& servers, const Port& port,
 }
 
 PortHealth::~PortHealth() {
-  leave_visitors();
+  if (probe_) --visitors_->probes;
   server_->ports.erase(place_);
-  backend_->hold(false);
 }
 
 // A name has no address at first, and may get another.
 void PortHealth::follow_address() {
   if (visitors_ && address_ == backend_->address()) return;
-  if (visitors_) leave_visitors();
+  if (visitors_ && probe_) --visitors_->probes;
   address_ = backend_->address();
   const std::string place = place_of(address_);
   std::weak_ptr<Visitors>& shared = servers_.visited[place];
   auto found = shared.lock();
   if (!found) shared = found = std::make_shared<Visitors>(loop_, servers_, place);
   visitors_ = std::move(found);
-  place_among_visited_ = visitors_->ports.insert(visitors_->ports.end(), this);
   if (probe_) ++visitors_->probes;
-  if (wants_room_) visitors_->count_holder(true);
-  backend_->hold(visitors_->holders > 0);
+  review_hold();
 }
 
-void PortHealth::leave_visitors() {
-  visitors_->ports.erase(place_among_visited_);
-  if (probe_) --visitors_->probes;
-  if (wants_room_) visitors_->count_holder(false);
+void PortHealth::review_hold() {
+  hold_ = probe_ && probe_->wants_room() ? DialWindow::hold(backend_->window()) : nullptr;
 }
 
 std::optional<std::string> PortHealth::passed_check() const {

@@ -54,7 +54,7 @@ class PortHealth {
 
  private:
   void follow_address();
-  void leave_visitors();
+  void review_hold();
 
   Loop& loop_;
   Servers& servers_;
@@ -64,10 +64,10 @@ class PortHealth {
   std::list<PortHealth*>::iterator place_;
   // Those of `address_`.
   std::shared_ptr<Visitors> visitors_;
-  std::list<PortHealth*>::iterator place_among_visited_;
   SocketAddress address_;
   std::unique_ptr<HealthProbe> probe_;
-  bool wants_room_ = false;
+  // Visitors to every port of its backend wait while the probe wants them to.
+  std::shared_ptr<void> hold_;
 };
 
 }  // namespace lh

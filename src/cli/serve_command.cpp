@@ -49,8 +49,9 @@ struct Reloadable {
         drain(arguments["drain"].duration()),
         takes_over(arguments.flag("take-over")) {}
   static std::vector<std::string_view> options() {
-    return {"port",  "health",  "framed",    "early-data", "private", "any-key", "service",
-            "empty", "standby", "take-over", "drain",      "shared",  "replace", "forget-route"};
+    return {"port",      "health",  "max-dials", "framed",  "early-data",
+            "private",   "any-key", "service",   "empty",   "standby",
+            "take-over", "drain",   "shared",    "replace", "forget-route"};
   }
 
   std::vector<ServiceConfig> services;
@@ -269,6 +270,7 @@ Command serve_command() {
             "A port of the service named 'default'. A backend is HOST:PORT or unix:PATH",
             Option::kList},
            health_option(),
+           max_dials_option(),
            framed_option(),
            early_data_option(),
            {"private", "", "Admit only allowed clients to the service named 'default'",

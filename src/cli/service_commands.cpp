@@ -56,6 +56,7 @@ Json add_request(const Arguments& arguments) {
     const Path* path = std::get_if<Path>(&port.backend);
     Json& table = request["ports"][std::to_string(number)];
     if (port.health) table["health"] = *port.health;
+    if (port.max_dials) table["max-dials"] = *port.max_dials;
     table["backend"] = port.name         ? fmt::format("{}:{}", port.name->host, port.name->port)
                        : path != nullptr ? "unix:" + path->string()
                                          : std::get<Endpoint>(port.backend).to_string();
@@ -126,6 +127,7 @@ Command service_add_command() {
                       {"port", "PORT=BACKEND", "A backend is HOST:PORT or unix:PATH", Option::kList,
                        "", true},
                       health_option(),
+                      max_dials_option(),
                       framed_option(),
                       early_data_option(),
                       shared_option(),

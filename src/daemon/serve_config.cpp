@@ -17,6 +17,7 @@ namespace {
 constexpr std::string_view kUnixPrefix = "unix:";
 constexpr std::size_t kMostNamedPorts = 20;
 constexpr std::size_t kLongestPath = 2000;
+constexpr std::size_t kMostDials = 4096;
 
 // It goes into a request line as it is.
 std::string read_health_path(const Setting& setting) {
@@ -29,10 +30,13 @@ std::string read_health_path(const Setting& setting) {
   return std::string(path);
 }
 
+std::size_t read_max_dials(const Setting& setting) { return setting.number(1, kMostDials); }
+
 // A backend, or a table with one and its options.
 Port read_port(const Setting& setting) {
   if (!setting.value)
-    setting.allow_only({"backend", "proxy-header", "client-header", "framed", "health"});
+    setting.allow_only(
+        {"backend", "proxy-header", "client-header", "framed", "health", "max-dials"});
   const Setting& backend = setting.value ? setting : setting["backend"];
   Port port;
   if (!backend.word().starts_with(kUnixPrefix) && !backend.word().starts_with('/')) {
@@ -46,6 +50,7 @@ Port read_port(const Setting& setting) {
   port.proxy_header = setting.flag("proxy-header");
   port.client_header = setting.flag("client-header");
   if (const Setting* path = setting.find("health")) port.health = read_health_path(*path);
+  if (const Setting* most = setting.find("max-dials")) port.max_dials = read_max_dials(*most);
   return port;
 }
 
@@ -170,6 +175,12 @@ Option health_option() {
           Option::kList};
 }
 
+Option max_dials_option() {
+  return {"max-dials", "PORT=N",
+          "Have at most N connections on their way to that port's backend; keep within its backlog",
+          Option::kList};
+}
+
 Option shared_option() {
   return {"shared", "", "Serve beside every other host that has the same keys and says so too",
           Option::kSwitch};
@@ -187,14 +198,19 @@ Ports read_port_flags(const Setting& arguments) {
     const auto [number, backend] = port.pair("PORT=BACKEND, such as 80=127.0.0.1:8080");
     add_port(ports, number, backend, arguments.flag("framed"));
   }
-  for (const Setting& check : arguments.all("health")) {
-    if (ports.empty()) check.fail(R"(goes with --port; in a port's table, write health = "/PATH")");
-    const auto [number, path] = check.pair("PORT=PATH, such as 80=/health");
-    const auto port = ports.find(static_cast<std::uint16_t>(number.number(1, 65535)));
-    if (port == ports.end()) check.fail(fmt::format("no --port gives port {}", number.word()));
-    if (port->second.health) check.fail(fmt::format("port {} is given twice", port->first));
-    port->second.health = read_health_path(path);
-  }
+  const auto read_each = [&](std::string_view name, std::string_view form, auto field, auto read) {
+    for (const Setting& given : arguments.all(name)) {
+      if (ports.empty())
+        given.fail(fmt::format("goes with --port; or set {} in a port's table", name));
+      const auto [number, value] = given.pair(form);
+      const auto port = ports.find(static_cast<std::uint16_t>(number.number(1, 65535)));
+      if (port == ports.end()) given.fail(fmt::format("no --port gives port {}", number.word()));
+      if (port->second.*field) given.fail(fmt::format("port {} is given twice", port->first));
+      port->second.*field = read(value);
+    }
+  };
+  read_each("health", "PORT=PATH, such as 80=/health", &Port::health, read_health_path);
+  read_each("max-dials", "PORT=N, such as 80=100", &Port::max_dials, read_max_dials);
   return ports;
 }
 

@@ -19,6 +19,7 @@ SocketAddress read_socket(const Setting& setting);
 Ports read_port_flags(const Setting& arguments);
 Option framed_option();
 Option health_option();
+Option max_dials_option();
 Option shared_option();
 Option early_data_option();
 // Of a service or a client.

@@ -23,6 +23,8 @@ struct Port {
   std::function<std::size_t()> backlog_left;
   // If set, the backend speaks HTTP, and is probed at this path.
   std::optional<std::string> health;
+  // See DialWindow::Terms::limit.
+  std::optional<std::size_t> max_dials;
 };
 using Ports = std::map<std::uint16_t, Port>;
 

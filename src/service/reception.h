@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "base/owned.h"
 #include "base/rate.h"
 #include "circuit/dial.h"
 #include "intro/desk.h"

@@ -264,8 +264,7 @@ bool Sessions::release_promise(Entry& session) {
 
 void Sessions::open(Entry& session, wire::StreamId stream, std::uint16_t port) {
   const bool awaited = session.tunnel->is_awaited(stream);
-  // The client then takes it to a new session, with any bytes that it has sent.
-  if (awaited && session.closing) return session.tunnel->reset(stream);
+  if (session.sends_on(stream)) return session.tunnel->reset(stream);
   const auto offer = offers_.find(port);
   if (offer == offers_.end()) return session.tunnel->refuse(stream);
   move(session, nullptr);
@@ -276,21 +275,25 @@ void Sessions::open(Entry& session, wire::StreamId stream, std::uint16_t port) {
   const Port& settings = offer->second.port;
   std::string header = preamble(settings, port, session.alias, session.client);
   // A backend believes a PROXY line only from an address that it knows.
-  const auto alias = settings.proxy_header ? std::nullopt : std::optional(session.alias);
-  BackendDial& dial = session.dials.add(std::make_unique<BackendDial>(
-      offer->second.backend, workers_, std::move(file), awaited, alias, session.client));
+  const BackendDial::Caller caller{awaited, session.alias, !settings.proxy_header, session.client,
+                                   settings.max_dials};
+  BackendDial& dial =
+      session.dials.try_emplace(stream, offer->second.backend, workers_, std::move(file), caller)
+          .first->second;
   if (offer->second.room) dial.hold(offer->second.room->keep_place());
-  dial.is_wanted = [&session, stream] { return session.tunnel->is_wanted(stream); };
-  dial.on_connected = [this, &session, &dial, stream, header = std::move(header),
+  dial.is_wanted = [&session, stream] {
+    return session.tunnel->is_wanted(stream) && !session.sends_on(stream);
+  };
+  dial.on_connected = [this, &session, stream, header = std::move(header),
                        watch = std::weak_ptr(offer->second.health)](std::unique_ptr<Pipe> pipe) {
     if (const auto health = watch.lock()) pipe = health->follow(std::move(pipe), header.size());
     pipe = guard(std::move(pipe));
-    session.dials.remove(dial);
+    session.dials.erase(stream);
     session.tunnel->attach(stream, std::move(pipe), bytes_of(header));
   };
-  dial.on_failed = [&session, &dial, stream](bool busy) {
-    session.dials.remove(dial);
-    session.tunnel->refuse(stream, busy);
+  dial.on_failed = [&session, stream](bool busy) {
+    session.dials.erase(stream);
+    session.sends_on(stream) ? session.tunnel->reset(stream) : session.tunnel->refuse(stream, busy);
   };
 }
 
@@ -343,6 +346,11 @@ void Sessions::abort() {
 void Sessions::close(Entry& session) {
   session.closing = true;
   session.tunnel->dismiss();
+  std::erase_if(session.dials, [&](const auto& entry) {
+    const bool leaves = entry.second.is_waiting() && session.sends_on(entry.first);
+    if (leaves) session.tunnel->reset(entry.first);
+    return leaves;
+  });
   last_call_.start(kLeastIdle, [this] {
     for (auto& [id, each] : sessions_) {
       if (each.closing) each.list != nullptr ? each.tunnel->abort() : each.tunnel->drain();

@@ -7,7 +7,6 @@
 #include "backend/port_health.h"
 #include "backend/stream_room.h"
 #include "base/expiring.h"
-#include "base/owned.h"
 #include "keys/config.h"
 #include "session/tunnel.h"
 
@@ -134,6 +133,9 @@ class Sessions {
   };
   using IdleList = std::list<std::pair<Time, wire::SessionId>>;
   struct Entry {
+    // Such a stream is reset. The client takes it to a new session, with any bytes that it sent.
+    bool sends_on(wire::StreamId stream) const { return closing && tunnel->is_awaited(stream); }
+
     std::unique_ptr<HostTunnel> tunnel;
     std::optional<DhPublic> client;
     // What a PROXY line calls it.
@@ -141,7 +143,7 @@ class Sessions {
     // `idle_` or `leaving_`, unless it has a stream.
     IdleList* list = nullptr;
     IdleList::iterator place;
-    Owned<BackendDial> dials;
+    std::map<wire::StreamId, BackendDial> dials;
     // The numbers of the promises for which room may still be kept run from the first to before the
     // second. The greeting's is 0.
     std::uint16_t oldest_promise = 0;

@@ -21,10 +21,12 @@ takes 100 connections at full speed, and then 10 or 2 a second. These are the co
 | 5 | 0, 0 | 0, 0 | 9, 12 |
 | 64 | 0, 0 | 0, 0 | 0, 12 |
 
-The host cannot learn a backlog except by overfilling it. So the cost stays, as a known issue: `test_a_distant_backend_with_room_takes_a_whole_crowd`.
+The host cannot learn a backlog except by overfilling it. So 0.4.1 kept the cost.
 
 **Built, and taken out.** 707a7360 dialled a long queue as one batch, and confirmed each connection once it had stood for 1.2 s and a keep-alive was acknowledged. A model tester broke that twice.
 With `TCP_DEFER_ACCEPT`, 98 of 100 visits were confirmed and hung for 30 s. A backend that allows 1 s for a first byte gave as many an empty answer.
+
+**Since 0.5.0** a [window of up to five dials](../../dial-window.md) has replaced the one, and `DialTurn`. That entry has what it loses.
 
 **Limits.** Health probes, other hosts and the backend's other clients take no turn, so many of those at once can still overfill it.
 

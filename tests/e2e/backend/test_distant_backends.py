@@ -8,7 +8,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import Host, SocksError, eventually, known_issue, promised, read_exactly
+from harness import Host, SocksError, eventually, read_exactly
 from harness.replicas import service_of, serving
 from harness.servers import running
 
@@ -84,7 +84,6 @@ def test_a_crowd_that_is_larger_than_its_backlog_is_served_or_busy(lab, loops, p
         assert set(crowd.map(greeting, range(200))) - {BUSY} == {b"hello"}
 
 
-@known_issue
 def test_a_distant_backend_with_room_takes_a_whole_crowd(lab):
     _, backend = start_far_away(lab, GREETER.replace("backlog=5", "backlog=500"), 200)
     network = lab.network(relays=12, authorities=1)
@@ -94,15 +93,35 @@ def test_a_distant_backend_with_room_takes_a_whole_crowd(lab):
     with ThreadPoolExecutor(150) as crowd:
         tries = [crowd.submit(lambda: client.connect(address).close()) for _ in range(150)]
     errors = {it.exception().code for it in tries if it.exception()}
-    with promised():
-        assert BUSY not in errors
+    assert not errors
 
 
-@known_issue
-def test_a_replacement_resets_no_short_visit_that_waited_for_a_distant_backend(lab):
+def test_one_sessions_queue_keeps_no_other_visitor_waiting(lab):
     _, backend = start_far_away(lab, ROOMY, 200)
     network = lab.network(relays=12, authorities=1)
-    words = ["serve", "--network", network.file, f"--port=80={backend}", "--drain=2s"]
+    host, client = lab.host(network, {80: backend}, "--max-dials=80=1"), lab.client(network)
+    address = host.address
+    eventually(lambda: host.status()["healthy"])
+
+    def crawl():
+        client.connect(address, user="crawler").close()
+
+    crawl()
+    with ThreadPoolExecutor(100) as crowd:
+        its = [crowd.submit(crawl) for _ in range(100)]
+        # By then its queue is old enough to have turned others away.
+        eventually(lambda: sum(it.done() for it in its) > 15)
+        with client.connect(address, user="other") as stream:
+            assert read_exactly(stream, 5) == b"hello"
+    # The limit held: 15 s are 75 round trips.
+    assert {it.exception().code for it in its if it.exception()} == {BUSY}
+
+
+@pytest.mark.parametrize("flags", [[], ["--max-dials=80=1"]])
+def test_a_replacement_resets_no_short_visit_that_waited_for_a_distant_backend(lab, flags):
+    _, backend = start_far_away(lab, ROOMY, 200)
+    network = lab.network(relays=12, authorities=1)
+    words = ["serve", "--network", network.file, f"--port=80={backend}", "--drain=2s", *flags]
     old, client = lab.own(Host(lab.folder("old"), words)), lab.client(network)
     address, over, seen = old.address, threading.Event(), set()
 
@@ -114,7 +133,7 @@ def test_a_replacement_resets_no_short_visit_that_waited_for_a_distant_backend(l
             except (SocksError, OSError, EOFError) as error:
                 seen.add(type(error))
 
-    # At five dials a second, their queue outlasts the drain.
+    # At one dial for each round trip, their queue outlasts the drain.
     with ThreadPoolExecutor(25) as crowd:
         try:
             for _ in range(25):
@@ -124,8 +143,7 @@ def test_a_replacement_resets_no_short_visit_that_waited_for_a_distant_backend(l
             assert old.wait() == 0
         finally:
             over.set()
-    with promised():
-        assert ConnectionResetError not in seen
+    assert ConnectionResetError not in seen
 
 
 def test_pings_that_only_its_kernel_takes_hide_no_hang(lab):

@@ -291,6 +291,7 @@ def test_a_hang_is_found_under_load_and_cuts_no_waiting_request(one_worker, clie
         (["--port=80=127.0.0.1:1", "--health=80=/a\r\nB: c"], "percent-encoded"),
         (["--port=80=127.0.0.1:1", "--health=80=/a", "--health=80=/b"], "given twice"),
         (["--empty", "--health=80=/up"], "goes with --port"),
+        (["--port=80=127.0.0.1:1", "--max-dials=80=0"], "4096"),
     ],
 )
 def test_a_mistaken_health_check_is_refused(network, tmp_path, flags, why):

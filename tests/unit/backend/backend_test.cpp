@@ -40,7 +40,7 @@ class BackendTest : public testing::Test {
     listener_.emplace(loop_, address, [this](std::unique_ptr<Socket>) { ++connections_; });
   }
   bool dial(const std::shared_ptr<Backend>& backend) {
-    BackendDial dial(backend, workers_, nullptr, true);
+    BackendDial dial(backend, workers_, nullptr, {});
     bool connected = false;
     dial.on_connected = [&](std::unique_ptr<Pipe>) { connected = true, loop_.stop(); };
     dial.on_failed = [&](bool /*busy*/) { loop_.stop(); };
@@ -94,7 +94,7 @@ TEST_F(BackendTest, OneThatAcceptsAndResetsAtOnceHasConnected) {
 
   // With no threads the dial begins at once, and is looked at only when the loop runs.
   Workers none(loop_, 0);
-  BackendDial dial(std::make_shared<Backend>(loop_, address), none, nullptr, true);
+  BackendDial dial(std::make_shared<Backend>(loop_, address), none, nullptr, {});
   const int accepted = accept(server, nullptr, nullptr);
   const linger at_once{.l_onoff = 1, .l_linger = 0};
   setsockopt(accepted, SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once);
@@ -136,7 +136,7 @@ TEST_F(BackendTest, OneThatStopsAcceptingIsBackedUpAndItsDeadSocketIsDown) {
   const auto backend = std::make_shared<Backend>(loop_, path);
   std::list<BackendDial> dials;
   while (dials.size() < 10) {
-    const auto dial = dials.emplace(dials.end(), backend, workers_, nullptr, true);
+    const auto dial = dials.emplace(dials.end(), backend, workers_, nullptr, BackendDial::Caller());
     dial->on_connected = [&dials, dial](std::unique_ptr<Pipe>) { dials.erase(dial); };
     dial->on_failed = [&dials, dial](bool /*busy*/) { dials.erase(dial); };
   }
@@ -165,7 +165,7 @@ TEST_F(BackendTest, OneWithAShortBacklogThatKeepsAcceptingTakesAWholeQueue) {
   std::list<BackendDial> dials;
   int turned_away = 0;
   while (dials.size() < 64) {
-    const auto dial = dials.emplace(dials.end(), backend, none, nullptr, true);
+    const auto dial = dials.emplace(dials.end(), backend, none, nullptr, BackendDial::Caller());
     dial->on_connected = [&dials, dial](std::unique_ptr<Pipe>) { dials.erase(dial); };
     dial->on_failed = [&, dial](bool /*busy*/) { ++turned_away, dials.erase(dial); };
   }
