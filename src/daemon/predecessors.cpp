@@ -117,7 +117,6 @@ void Predecessors::review_debt() {
 
 void Predecessors::ask() {
   review_debt();
-  host_.loop_commons()->has_predecessor = !processes_.empty();
   if (!processes_.empty()) next_question_.start(kOccupiedGap, [this] { ask(); });
   for (Contact& process : processes_) {
     if (process.link && process.link->is_idle()) process.link->send({{"command", "occupied"}});

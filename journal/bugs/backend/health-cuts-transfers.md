@@ -20,5 +20,7 @@ every socket looks the same. The host must yield in one case and must not in the
 Nor can the host learn the number of workers, from how many stalled transfers a probe was once answered beside. Behind a proxy, a visitor can stall many on a path that is buffered, and then one on a path that is not.
 That would move the service. The state of the backend's process shows only SIGSTOP, and not a deadlock.
 
+0.5.0 had no new idea for this.
+
 **Test.** `test_health.py::test_a_transfer_that_pauses_is_neither_cut_nor_a_failure`, `BackendUseTest.*` and `BackendUse/WaitingRequest.*`. The first takes over five cases that required such a transfer to be cut.
 All five fail on 0.4.0.

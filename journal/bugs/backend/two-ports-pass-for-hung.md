@@ -12,8 +12,13 @@
 
 **Cost.** On a host whose other backends have visitors, a frozen one needs `--health` to be found, as in 0.4.0. Each connection takes one small allocation more.
 
-**Left.** A worker that is held for a minute through a port which the host does not know, or at another port through a draining 0.4.0, passes for hung.
+**Left in 0.4.1.** A worker that was held for a minute through a port which the host did not know, or at another port through a draining 0.4.0, passed for hung.
 Only the program's table of open files links its listeners, and a host may not read another user's. To excuse any connection on the machine would find no hang at all.
-`test_a_backend_that_is_held_through_a_port_unknown_to_its_host_is_well` is expected to fail.
 
-**Test.** `test_deaf_backends.py::test_a_frozen_backend_yields_and_one_that_a_visitor_holds_does_not`. Without the fix it fails for another port, a Unix socket and a replaced process. It has no second family.
+**The second fix.** The kernel does say which user made each listener. A connection that is open at any TCP or Unix listener of the same user now excuses the backend, and nothing else does.
+The host's own count of its visitors is gone, and so is the excuse for a process that drains. Connections are matched by port or name, and not by their own user, since nginx's workers accept on root's listeners.
+
+That finds more hangs on a host with several backends under users of their own. It finds fewer where a user has other servers with open connections, as root usually has. Those need `--health`.
+Removing the check altogether would have saved about 150 lines, and left no check for a backend that speaks no HTTP.
+
+**Test.** `test_deaf_backends.py::test_a_frozen_backend_yields_and_one_that_a_visitor_holds_does_not`. It holds the worker at another port, at a Unix socket, through a replaced process, and at both kinds of place where the host does not know them. It has no second family.
