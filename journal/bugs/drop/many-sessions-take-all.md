@@ -22,6 +22,8 @@ That buys seconds, and turns a 503 into the loss of a laptop's memory, so it was
 Each needs its place: a backend's connection cannot be closed and taken up again. So the next visitor is refused. One visitor with N sessions sends the very same bytes, since nothing may link sessions, and gets the same result.
 A price at the door is paid once, and only delays that. A running price must reset whoever does not pay, which a richer visitor can then bring about. A private service does tell visitors apart, and can revoke one.
 
+Keeping half of the files for first streams, and not a tenth, was considered for 0.5.0. Under the package's limit it would raise the 52,000 sessions to the 65,536 that a host has at most, and halve what one busy visitor can use.
+
 **What stays.** A session for each of those files, or a transfer in each of `share`'s 128 sessions. Both are known issues.
 
 **Test.** `test_fair_shares.py::test_a_visitor_with_many_sessions_cannot_make_a_service_busy` and `test_share.py::test_a_visitor_with_many_sessions_cannot_take_every_connection`.

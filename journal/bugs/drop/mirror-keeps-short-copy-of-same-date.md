@@ -14,6 +14,8 @@
 | The exact size | Under `-c`, an old copy of the same size with a later date, as one from an earlier `share` or from elsewhere may have |
 | The size, and a date in the future | The same, after an earlier `share` that drew a later date. Dates that always rise need the host's clock, which they would show, or a stored counter |
 
+The network's time would rise, and hides the host's clock. But it must be exact to seconds to order two runs, and so would tell every visitor when `share` started.
+
 The first stays. It takes a deliberate step, while the second takes only a common flag.
 
 **Test.** `test_a_mirror_replaces_a_cut_copy_that_has_kept_its_date` is expected to fail.

@@ -25,3 +25,5 @@ lftp's `mirror` passed over `~x` in all seven spellings of its link: bare, after
 Only another name would reach it, or an error for the whole folder.
 
 `wget -r` saved `a%20b` as `a b`, with the right bytes, in both spellings and both locales.
+
+None of these is a fault of `share`, so since 0.5.0 they are in [the guide](../../../docs/guides/files.md), and have no expected failure.

@@ -173,27 +173,6 @@ def test_a_mirror_that_ignores_dates_replaces_a_copy_of_another_size(address, fo
         assert status != 0 or contents(home) == contents(folder)
 
 
-@known_issue
-@pytest.mark.parametrize(
-    "name, command",
-    [("~x", "lftp -c 'open {}; mirror . .'"), ("a%20b", "wget -r -nH {}; rm index.html")],
-)
-def test_a_mirror_keeps_every_name(lab, network, folder, home, fetch, name, command):
-    (folder / name).write_text(name)
-    _, address = start(lab, network, folder, "share", folder / name)
-    assert fetch(command, f"http://{address}/") == 0
-    with promised():
-        assert contents(home) == contents(folder)
-
-
-@known_issue
-def test_a_true_part_is_resumed_under_the_plain_name(address, folder, home, fetch):
-    (home / "report.pdf").write_bytes(REPORT[:3_000_000])
-    fetch("curl -f -O -C - {}", f"http://{address}/report.pdf")
-    with promised():
-        assert contents(home) == contents(folder)
-
-
 def test_a_long_name_keeps_its_version_if_wget_cuts_it(lab, network, client, folder, home, fetch):
     name = "報" * 80 + ".pdf"
     (folder / name).touch()
