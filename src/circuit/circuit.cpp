@@ -201,6 +201,13 @@ void Circuit::refused() {
   on_refused();
 }
 
+// A fork is slow, and echoes show whether its pins are why.
+void Circuit::measure_pins() {
+  trunks_.front()->measure();
+  if (trunks_.size() > 1 && context_.is_steady() && !strained() && !trunks_[1]->owes_echo())
+    trunks_[1]->measure();
+}
+
 void Circuit::note_guard_delay(Duration taken) {
   const Time now = context_.loop.now();
   context_.pace.note_first_hop(taken - context_.links.quickest(path_[0]).value_or(taken));
@@ -240,7 +247,7 @@ void Circuit::finish_step(Bytes reply) {
   finishing_ = true;
   if (!trunks_.empty() &&
       taken > context_.pace.calm_patience(static_cast<double>(layers_.size() + 1))) {
-    trunks_.front()->measure();
+    measure_pins();
   }
   trunks_.clear();
   // The time to open a link is no part of a round trip.
@@ -355,7 +362,7 @@ void Circuit::rest() {
 
 bool Circuit::backed_up() const { return channel_->held_up() >= kCrowd; }
 
-bool Circuit::should_yield() const { return channel_->held_up() >= kQueue && context_.has_fixes(); }
+bool Circuit::should_yield() const { return channel_->held_up() >= kQueue; }
 
 bool Circuit::writable() const {
   owes_writable_ = channel_->queued() >= std::min(kMostQueued, channel_->credit() + kQueuedAhead);
@@ -369,7 +376,7 @@ void Circuit::on_sent(Channel& /*channel*/, std::size_t /*cells*/) {
 void Circuit::suspect() {
   if (path_.empty()) return;
   overdue_ = awaiting_reply_;
-  if (!trunks_.empty()) trunks_.front()->measure();
+  if (!trunks_.empty()) measure_pins();
   context_.on_guard_suspected(path_[0]);
   if (path_.size() >= 2 && !strained()) context_.on_vanguard_suspected({path_[0], path_[1]});
 }

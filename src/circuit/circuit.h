@@ -7,6 +7,7 @@
 #include "circuit/pace.h"
 #include "circuit/strain.h"
 #include "circuit/vanguard_record.h"
+#include "guard/pin_health.h"
 #include "link/links.h"
 #include "runtime/loop.h"
 #include "wire/fork.h"
@@ -31,7 +32,7 @@ struct CircuitContext {
   std::size_t entrance = 0;
   Pace pace{loop};
   // Never erased, since circuits point into it. Pins change seldom, so it stays small.
-  std::map<PinPair, VanguardRecord> vanguards;
+  std::map<PinHop, VanguardRecord> vanguards;
   HedgeBudget hedges;
   Strain strain;
   // Whether it gives way in a congestion. A host does not, since its joins are for visits that have
@@ -46,8 +47,12 @@ struct CircuitContext {
   Callback<const NodeId&> on_guard_suspected;
   // False while the roster is the stored one, whose handshake keys may have been erased since.
   std::function<bool()> has_listed_keys = [] { return true; };
-  // See RosterView::has_fixes.
-  std::function<bool()> has_fixes = [] { return true; };
+  // Whether Capability::kSteady has started. Until then no vanguard is judged late.
+  std::function<bool()> is_steady = [] { return true; };
+  // An echo has left for a guard or a vanguard, after that long in this node; and one is back,
+  // after that round trip. The queue that it states is left out, since this node may have made it.
+  Callback<Trunk&, Duration> on_echo_sent;
+  Callback<Trunk&, Duration> on_echo;
   // This guard is there, and has turned a trunk down: see Trunk::rejected.
   Callback<const NodeId&> on_guard_rejected;
   // A guard has stated its terms.
@@ -55,7 +60,7 @@ struct CircuitContext {
   // A middle has answered, whether its stem was still in stock or had been taken.
   Callback<> on_stem_built;
   // Something that was sent through this vanguard is overdue, or could not reach it.
-  Callback<const PinPair&> on_vanguard_suspected;
+  Callback<const PinHop&> on_vanguard_suspected;
   // A guard has answered, that long after this node set out to ask it on an open link.
   Callback<const NodeId&, Duration> on_guard_timed;
   // A second hop has answered, that much later than first hops do.
@@ -190,6 +195,7 @@ class Circuit final : Channel::Owner {
   void start_step();
   void ask();
   wire::Opening wrap_in_forks(wire::Opening inner);
+  void measure_pins();
   void note_guard_delay(Duration taken);
   void watch_guard(Duration patience);
   void refused();

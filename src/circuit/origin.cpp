@@ -41,6 +41,11 @@ Duration roster_silence(const Roster& roster) {
   return std::max(wire::kTimeOnlyWait, hosts_rest(roster)) + 5s;
 }
 
+std::vector<NodeId> with_hop(std::vector<NodeId> path, const NodeId& hop) {
+  path.push_back(hop);
+  return path;
+}
+
 Path seclusion_file(const Origin::Options& options) {
   const bool lasting = options.kind == Origin::Kind::kHost && !options.new_addresses;
   return lasting && !options.state.empty() ? options.state / "seclusion" : Path();
@@ -60,10 +65,11 @@ Origin::Origin(Loop& loop, Options options)
       workers_(loop, options_.threads, Workers::Use::kWhenBusy),
       roster_(loop, options_.network, options_.state, options_.chain, options_.clock_skew),
       settled_(options_.settled ? options_.settled : std::make_shared<SettledRoster>()),
+      choice_(loop, random_, roster_, pins_, health_,
+              options_.route != nullptr ? options_.route->bridges() : std::vector<Route::Bridge>()),
       guards_(
-          loop, random_, links_, roster_, pins_,
-          [this] { return options_.kind == Kind::kHost ? 0s : longest_pause(*roster_.current()); },
-          options_.route != nullptr ? options_.route->bridges() : std::vector<Route::Bridge>()),
+          loop, random_, links_, roster_, choice_, health_,
+          [this] { return options_.kind == Kind::kHost ? 0s : longest_pause(*roster_.current()); }),
       contexts_{{{loop, links_, workers_}, {loop, links_, workers_}}},
       feeds_(loop, links_, random_, roster_, guards_, pins_,
              {.lazy = options_.kind == Kind::kClient,
@@ -85,34 +91,37 @@ Origin::Origin(Loop& loop, Options options)
   settled_->follow(roster_.chain(), roster_.now());
   const auto review_soon = [this] { loop_.defer(lifetime_.guard([this] { review(); })); };
   const bool host = options_.kind == Kind::kHost;
-  guards_.set_capacity(options_.capacity);
+  choice_.set_capacity(options_.capacity);
   for (const Colour colour : kColours) add_pool(colour, host ? 6 : 3);
   for (const Colour colour : kColours) {
     seclusions_.emplace_back(loop, random_, seclusion_of(options_.kind));
     CircuitContext& context = of_colour(contexts_, colour);
     context.yields = !host;
     context.pace.in_crowd = [this] { return in_crowd(); };
-    if (host) slow_guards_.emplace_back(context, colour, guards_);
+    failovers_.emplace_back(context, of_colour(trunks_, colour), health_, choice_, roster_,
+                            policy_);
     context.solvers = std::bind_front(&Origin::pass_solvers, this, colour);
-    context.entrance = guards_.uses_bridges() ? 1 : 0;
+    context.entrance = choice_.uses_bridges() ? 1 : 0;
     context.on_terms = [this, colour] { of_colour(stems_, colour).resume(); };
     context.on_guard_suspected = [this, &context, colour, host](const NodeId& guard) {
       const auto trunk = host ? of_colour(trunks_, colour).find(guard) : nullptr;
-      if (trunk) of_colour(slow_guards_, colour).overdue(guard, trunk->owed_for());
+      // If other cells still come, the answer is in a queue.
+      if (trunk && links_.quiet_for(guard) < StallCheck::kLate / 2)
+        guards_.stalls().note_round_trip(guard, trunk->owed_for());
       const Duration quiet = links_.quiet_for(guard).value_or(Duration::max());
       if (context.pace.lag() == 0s || quiet >= kQuietBehindQueue) guards_.check(guard);
     };
     VanguardWatch& watch = vanguards_.emplace_back(context, of_colour(trunks_, colour), colour,
-                                                   guards_, roster_, pins_);
+                                                   guards_, health_, roster_);
     context.on_vanguard_suspected = std::bind_front(&VanguardWatch::check, &watch);
     // The other colour's guard could pass an old roster off as the newest.
     context.has_listed_keys = [this, colour] { return feeds_.has_heard(colour); };
-    context.has_fixes = [this] { return roster_.has_fixes(); };
+    context.is_steady = [this] { return roster_.has_started(Capability::kSteady); };
     context.on_guard_rejected = std::bind_front(&VanguardWatch::ask_all, &watch);
     watch.on_changed = review_soon;
     if (host) watch.keep_heartbeat();
     context.on_guard_timed = [this, colour, host](const NodeId& guard, Duration elapsed) {
-      if (host) of_colour(slow_guards_, colour).timed(guard, elapsed);
+      if (host) guards_.stalls().note_round_trip(guard, elapsed);
       // After its own outage, a client's roster may be too old to wait out a pause of minutes.
       if (!host) feeds_.end_pause(colour);
       on_guard_timed(colour, elapsed);
@@ -122,9 +131,11 @@ Origin::Origin(Loop& loop, Options options)
     };
     context.on_middle_timed = [this, colour](Duration taken) { on_middle_timed(colour, taken); };
   }
+  choice_.on_changed = review_soon;
   guards_.on_changed = review_soon;
   guards_.on_returned = [this](const NodeId& guard) {
-    for (SlowGuardWatch& watch : slow_guards_) watch.returned(guard);
+    if (const RelayInfo* relay = choice_.find(guard))
+      of_colour(failovers_, relay->colour).note_return(guard);
   };
   feeds_.on_answer = [this, host] {
     for (const Colour colour : kColours) {
@@ -164,7 +175,7 @@ void Origin::add_pool(Colour colour, std::size_t least) {
 }
 
 bool Origin::is_offline(Colour colour) const {
-  return guards_.none_answers(colour) || defers_stems(colour);
+  return choice_.none_answers(colour) || defers_stems(colour);
 }
 
 bool Origin::defers_stems(Colour colour) const {
@@ -182,7 +193,7 @@ Duration Origin::spread() const {
 
 // A host's stock is for visits that have been admitted.
 bool Origin::holds_stock(Colour colour) const {
-  const RelayInfo* guard = guards_.current(colour);
+  const RelayInfo* guard = choice_.current(colour);
   if (options_.kind == Kind::kHost || guard == nullptr) return false;
   const auto trunk = of_colour(trunks_, colour).find(guard->id);
   return trunk && (trunk->holds_forks() || trunk->rations());
@@ -190,21 +201,21 @@ bool Origin::holds_stock(Colour colour) const {
 
 std::shared_ptr<Trunk> Origin::guard_trunk(Colour colour) {
   guards_.hurry(colour);
-  if (guards_.none_answers(colour)) return nullptr;
-  return of_colour(trunks_, colour).through({guards_.current(colour)}).front();
+  if (choice_.none_answers(colour)) return nullptr;
+  return of_colour(trunks_, colour).through({choice_.current(colour)}).front();
 }
 
 Stem Origin::build(Colour colour) {
-  const RelayInfo* guard = guards_.draw(colour);
+  const RelayInfo* guard = choice_.draw(colour);
   if (guard == nullptr) return {};
   CircuitContext& context = of_colour(contexts_, colour);
   const PathPicker picker{.roster = *roster_.current(),
                           .settled = settled(),
                           .pins = pins_,
                           .random = random_,
-                          .is_silent =
+                          .is_avoided =
                               [&](const NodeId& id) {
-                                return of_colour(vanguards_, colour).is_silent({guard->id, id});
+                                return choice_.avoids({guard->id, id});
                               },
                           .delay =
                               [&](const NodeId& id) {
@@ -241,12 +252,12 @@ void Origin::tick() {
     tick_.start(kTick, [this] { tick(); });
   }
   // The machine may have moved to a network from which only other guards can be dialled.
-  const auto none_answers = [this](Colour colour) { return guards_.none_answers(colour); };
+  const auto none_answers = [this](Colour colour) { return choice_.none_answers(colour); };
   for (const Colour colour : kColours)
     of_colour(seclusions_, colour).set_failing(none_answers(colour));
   if (!has_pins_ || std::ranges::any_of(kColours, none_answers)) update_pins();
   // With no roster there are no circuits, whose delay would show that a bridge is silent.
-  if (guards_.uses_bridges() && !feeds_.has_heard()) {
+  if (choice_.uses_bridges() && !feeds_.has_heard()) {
     for (const Colour colour : kColours) check_quiet_guards(colour, 0s);
   }
   if (slept) reconnect();
@@ -255,7 +266,7 @@ void Origin::tick() {
 bool Origin::is_unused() const {
   if (options_.kind == Kind::kClient && loop_.now() < last_stem_ + kClientIdleAfter) return false;
   return std::ranges::none_of(kColours, [this](Colour colour) {
-    return of_colour(vanguards_, colour).has_heartbeat() || guards_.none_answers(colour) ||
+    return of_colour(vanguards_, colour).has_heartbeat() || choice_.none_answers(colour) ||
            !of_colour(contexts_, colour).carriers.empty();
   });
 }
@@ -298,13 +309,13 @@ void Origin::beat(Colour colour) {
 
 std::set<NodeId> Origin::watched_guards(Colour colour) const {
   std::set<NodeId> watched;
-  for (const RelayInfo* guard : guards_.in_use(colour)) {
+  for (const RelayInfo* guard : choice_.in_use(colour)) {
     if (guard != nullptr) watched.insert(guard->id);
   }
   // A standby keeps the points that it took on, even after the first guard is back.
   for (const Circuit* circuit : of_colour(contexts_, colour).followers)
     watched.insert(circuit->path()[0]);
-  std::erase_if(watched, [&](const NodeId& id) { return !guards_.pinned(colour).contains(id); });
+  std::erase_if(watched, [&](const NodeId& id) { return !choice_.pinned(colour).contains(id); });
   return watched;
 }
 
@@ -340,12 +351,17 @@ Stem Origin::stem(Colour colour, const NodeId& unwanted_end, const NodeId& unwan
   of_colour(heartbeats_, colour).stems_taken.count(loop_.now());
   if (options_.kind == Kind::kHost) beat(colour);
   guards_.hurry(colour);
-  of_colour(used_, colour) = true;
+  if (!std::exchange(of_colour(used_, colour), true)) keep_trunks(colour);
   StemPool& pool = of_colour(stems_, colour);
   pool.avoid_once(unwanted_vanguard);
   Stem taken = pool.take(unwanted_end);
   if (!taken.circuit) return {no_circuit(colour)};
   taken.circuit->follow_guard();
+  // A client's visit has an echo to its guard already.
+  const auto timed =
+      taken.trunk ? taken.trunk : of_colour(trunks_, colour).find(taken.circuit->path()[0]);
+  if (timed) of_colour(failovers_, colour).sample(*timed);
+  on_path(colour, wire::Forward{}, taken.circuit->path());
   return taken;
 }
 
@@ -356,9 +372,10 @@ std::unique_ptr<Circuit> Origin::fork(Colour colour, const std::shared_ptr<Trunk
   if (relay == nullptr)
     relay = settled().pick(random_, meets ? Purpose::kMeeting : Purpose::kMiddle);
   if (relay == nullptr) return nullptr;
-  TrunkPath trunks = of_colour(trunks_, colour).through({guards_.current(colour)});
+  TrunkPath trunks = of_colour(trunks_, colour).through({choice_.current(colour)});
   trunks.push_back(trunk);
   auto circuit = std::make_unique<Circuit>(of_colour(contexts_, colour), std::move(trunks));
+  on_path(colour, role, with_hop(circuit->path(), relay->id));
   circuit->extend(relay->id, relay->handshake_key, std::move(role));
   circuit->follow_guard();
   return circuit;
@@ -381,25 +398,26 @@ std::unique_ptr<Circuit> Origin::connect(Colour colour, const NodeId& last, wire
       stems ? stems(last) : stem(colour, last, to_point ? last_point_vanguard_ : NodeId{}).circuit;
   if (circuit->path().empty()) return circuit;
   if (to_point) last_point_vanguard_ = circuit->path()[1];
+  on_path(colour, request, with_hop(circuit->path(), last));
   circuit->extend(last, key ? *key : relay->handshake_key, std::move(request));
   return circuit;
 }
 
 bool Origin::strained(Colour colour) const {
-  return std::ranges::any_of(guards_.in_use(colour), [&](const RelayInfo* guard) {
+  return std::ranges::any_of(choice_.in_use(colour), [&](const RelayInfo* guard) {
     return guard != nullptr && of_colour(contexts_, colour).strain.behind(guard->id, loop_.now());
   });
 }
 
 bool Origin::overloaded(Colour colour) const {
-  const RelayInfo* guard = guards_.current(colour);
+  const RelayInfo* guard = choice_.current(colour);
   const auto trunk = guard != nullptr ? of_colour(trunks_, colour).find(guard->id) : nullptr;
   return of_colour(stems_, colour).is_short() ||
          (options_.kind == Kind::kClient && trunk && trunk->holds_back());
 }
 
 bool Origin::may_hedge(Colour colour) {
-  return !guards_.none_answers(colour) && !strained(colour) &&
+  return !choice_.none_answers(colour) && !strained(colour) &&
          of_colour(contexts_, colour).hedges.spend(loop_.now());
 }
 

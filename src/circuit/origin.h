@@ -5,7 +5,7 @@
 #include "base/disk.h"
 #include "base/json.h"
 #include "circuit/courier.h"
-#include "circuit/slow_guard_watch.h"
+#include "circuit/failover.h"
 #include "circuit/stem_pool.h"
 #include "circuit/vanguard_watch.h"
 #include "guard/guard_feeds.h"
@@ -115,6 +115,9 @@ class Origin {
   Callback<Colour, Duration> on_vanguard_timed;
   // A third hop has answered, after that long.
   Callback<Colour, Duration> on_middle_timed;
+  // A circuit has been handed out with that role for its last hop. It is for a simulation's
+  // reports.
+  Callback<Colour, const wire::HopRole&, const std::vector<NodeId>&> on_path;
   Json status() const;
 
   // A circuit that lacks only its last hop, and may still be under construction. If the stock has a
@@ -150,15 +153,13 @@ class Origin {
     return of_colour(contexts_, colour).pace.measured_patience(round_trips);
   }
   // See Pace::in_crowd.
-  bool in_crowd() const { return spread() >= kCrowdedSpread && roster_.has_fixes(); }
+  bool in_crowd() const { return spread() >= kCrowdedSpread; }
   // With the guard that is in use. It is started if need be, and null while no guard answers.
   std::shared_ptr<Trunk> guard_trunk(Colour colour);
-  // See GuardWatch::lost_at.
-  Time guard_lost_at(Colour colour) const { return guards_.lost_at(colour); }
   // See Strain.
   bool strained(Colour colour) const;
   bool has_backlog(Colour colour) const {
-    const RelayInfo* guard = guards_.current(colour);
+    const RelayInfo* guard = choice_.current(colour);
     return guard != nullptr &&
            of_colour(contexts_, colour).strain.has_backlog(guard->id, loop_.now());
   }
@@ -197,6 +198,7 @@ class Origin {
   void record_unfit_pins();
   std::string with_advice(const std::string& trouble) const;
   void review();
+  void keep_trunks(Colour colour);
   void revise();
   void settle();
   bool uses_changed_relay() const;
@@ -230,13 +232,16 @@ class Origin {
   bool saving_pins_ = false;
   bool began_without_guards_ = false;
   bool began_resting_ = false;
+  const Failover::Policy policy_ =
+      options_.kind == Kind::kHost ? Failover::for_host() : Failover::for_client();
+  PinHealth health_{loop_, policy_.limit};
+  PinChoice choice_;
   GuardWatch guards_;
   // One for each colour, so that nothing which one guard does changes what the other sees.
   std::array<CircuitContext, 2> contexts_;
   std::array<SharedTrunks, 2> trunks_{SharedTrunks(contexts_[0]), SharedTrunks(contexts_[1])};
   std::list<VanguardWatch> vanguards_;
-  // For hosts.
-  std::list<SlowGuardWatch> slow_guards_;
+  std::list<Failover> failovers_;
   std::list<StemPool> stems_;
   GuardFeeds feeds_;
   // For each colour, since one's guards may have a route while the other's have none.

@@ -14,9 +14,9 @@ namespace lh {
 
 bool Origin::are_pins_sound(Colour colour, const std::vector<NodeId>& path) const {
   const RelayInfo* vanguard = roster_->find(path[1]);
-  return guards_.is_in_use(colour, path[0]) && pins_.vanguards.contains(path[1]) &&
+  return choice_.is_in_use(colour, path[0]) && pins_.vanguards.contains(path[1]) &&
          vanguard != nullptr && usable(*vanguard, Purpose::kGuard) &&
-         !of_colour(vanguards_, colour).is_avoided({path[0], path[1]});
+         !choice_.avoids({path[0], path[1]});
 }
 
 bool Origin::is_sound(Colour colour, const Circuit& circuit) const {
@@ -37,11 +37,18 @@ Pins::Needs Origin::needs() const {
 
 void Origin::review() {
   revise();
+  for (const Colour colour : kColours) keep_trunks(colour);
+}
+
+void Origin::keep_trunks(Colour colour) {
+  const RelayInfo* guard = choice_.current(colour);
+  if (guard == nullptr) return;
   // So that no visit has to wait for a guard's next trunk.
-  for (const Colour colour : kColours) {
-    const RelayInfo* guard = guards_.current(colour);
-    if (guard != nullptr && ready_stems(colour) > 0) of_colour(trunks_, colour).through({guard});
-  }
+  if (ready_stems(colour) > 0) of_colour(trunks_, colour).through({guard});
+  // If a host dialled its second guard at need, a visitor could make it do so.
+  if (options_.kind != Kind::kHost || !of_colour(used_, colour)) return;
+  if (const RelayInfo* second = choice_.partner(guard->id))
+    of_colour(trunks_, colour).through({second});
 }
 
 void Origin::revise() {
@@ -53,7 +60,11 @@ void Origin::revise() {
   for (StemPool& pool : stems_) pool.review();
   for (const CircuitContext& context : contexts_) {
     for (Circuit* circuit : context.followers) {
-      if (guards_.stood_in_for(circuit->path()[0])) circuit->abandon();
+      const std::vector<NodeId>& path = circuit->path();
+      if (choice_.stood_in_for(path[0]) || guards_.is_given_up(path[0]) ||
+          (context.is_steady() && choice_.avoids({path[0], path[1]}))) {
+        circuit->abandon();
+      }
     }
   }
   leave_banned_relays();

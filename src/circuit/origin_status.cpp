@@ -23,7 +23,7 @@ std::optional<std::string> Origin::trouble() const {
 std::optional<std::string> Origin::too_old() const {
   if (auto why = roster_.too_old()) return why;
   // Nobody signs a link's versions, so they count only while no guard can be used anyway.
-  const auto none_answers = [this](Colour colour) { return guards_.none_answers(colour); };
+  const auto none_answers = [this](Colour colour) { return choice_.none_answers(colour); };
   if (links_.outdated() && (!feeds_.has_heard() || std::ranges::all_of(kColours, none_answers))) {
     return links_.version_trouble();
   }
@@ -36,12 +36,12 @@ std::optional<std::string> Origin::trouble(Colour colour) const {
     return feeds_.trouble().value_or("the network has too few relays to have begun");
   }
   // Guards that could not be stored are not used.
-  const bool lacks_guards = !has_pins_ || guards_.none_answers(colour);
+  const bool lacks_guards = !has_pins_ || choice_.none_answers(colour);
   if (lacks_guards && pins_file_ && pins_file_->failure()) return pins_file_->failure();
   if (!has_pins_ && saving_pins_) return "it is storing its first guards";
-  if (guards_.none_answers(colour)) {
+  if (choice_.none_answers(colour)) {
     if (links_.outdated()) return links_.version_trouble();
-    const auto wait = guards_.none_answers(other(colour)) ? feeds_.trouble() : std::nullopt;
+    const auto wait = choice_.none_answers(other(colour)) ? feeds_.trouble() : std::nullopt;
     return with_advice(fmt::format("no {} guard answers; check this machine's connection{}",
                                    name_of(colour), wait ? " (" + *wait + ")" : ""));
   }

@@ -79,10 +79,16 @@ bool Trunk::time_queue(std::function<void(Duration)> then) {
 }
 
 void Trunk::send_echo(Time begun, ByteSpan message, std::function<void(Duration)> then) {
-  if (!ready() || echoes_.size() == kMostEchoes) return;
+  if (!ready() || echoes_.size() >= kMostEchoes) return;
   if (echoes_.empty() && path().size() == 1) circuit_->watch_guard();
   echoes_.push_back({begun, context_.loop.now(), std::move(then)});
   circuit_->send(message);
+  if (path().size() <= 2) context_.on_echo_sent(*this, context_.loop.now() - begun);
+}
+
+void Trunk::time_burst(int echoes, std::function<void(Duration)> then) {
+  echoes_.push_back({.sent = context_.loop.now(), .then = std::move(then), .burst = echoes});
+  for (int sent = 0; sent < echoes; ++sent) circuit_->send({});
 }
 
 void Trunk::note_refusal() {
@@ -115,18 +121,23 @@ void Trunk::ask_for_terms(std::optional<wire::Luck> begun, Task then) {
   send_echo(now, wire::encode<wire::TrunkRequest>(wire::BeginVisit{*begun}));
 }
 
-void Trunk::hear_echo(ByteSpan message) {
-  const auto echo = wire::decode<wire::Echo>(message);
-  if (!echo || echoes_.empty()) return circuit_->abandon();
-  const auto [begun, sent, timed] = std::move(echoes_.front());
-  echoes_.pop_front();
-  if (is_entrance()) terms_ = echo->terms;
+void Trunk::learn_from(const wire::Echo& echo, Time begun, Time sent) {
   const bool held_back = context_.yields && terms_.least_luck > 0;
-  const Duration queue = std::clamp<Duration>(echo->queue, held_back ? kQueueOfRationing : 0s, 2s);
+  const Duration queue = std::clamp<Duration>(echo.queue, held_back ? kQueueOfRationing : 0s, 2s);
   const Duration taken = context_.loop.now() - sent + queue;
   if (path().size() == 1 && queue == 0s) context_.links.time_answer(path()[0], taken);
   circuit_->note_round_trip(path().size() - 1, taken, sent - begun);
-  if (!echoes_.empty() && path().size() == 1) circuit_->watch_guard();
+}
+
+void Trunk::hear_echo(ByteSpan message) {
+  const auto echo = wire::decode<wire::Echo>(message);
+  if (!echo || echoes_.empty()) return circuit_->abandon();
+  if (echoes_.front().burst > 1) return void(--echoes_.front().burst);
+  const auto [begun, sent, timed, burst] = std::move(echoes_.front());
+  echoes_.pop_front();
+  if (is_entrance()) terms_ = echo->terms;
+  if (burst == 0) learn_from(*echo, begun, sent);
+  if (!echoes_.empty() && echoes_.front().burst == 0 && path().size() == 1) circuit_->watch_guard();
   told_at_ = context_.loop.now();
   holds_forks_ = false;
   // Visits that are turned away must give up their forks before those are let go.
@@ -135,6 +146,8 @@ void Trunk::hear_echo(ByteSpan message) {
   purse_->set_terms(terms_);
   purse_->hold(holds_forks_);
   if (path().size() == 1) context_.on_terms();
+  if (burst > 0) return timed(told_at_ - sent);
+  if (path().size() <= 2) context_.on_echo(*this, told_at_ - sent);
   if (!timed) return;
   const Duration distance =
       kRoundTripsBehindBurst * context_.links.quickest(path()[0]).value_or(0s);

@@ -39,6 +39,10 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
   // `then` is told how much later that was than distance explains. False if the guard has long
   // owed an echo and sent nothing at all, which no queue explains.
   bool time_queue(std::function<void(Duration)> then);
+  // Once it is ready. Sends that many echoes at once, and says how long the last one took. That
+  // time is no sample of its usual pace.
+  void time_burst(int echoes, std::function<void(Duration)> then);
+  bool owes_echo() const { return !echoes_.empty(); }
   // How long the oldest echo has been unanswered.
   Duration owed_for() const {
     return echoes_.empty() ? 0s : context_.loop.now() - echoes_.front().sent;
@@ -68,6 +72,7 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
   bool is_entrance() const { return path().size() == context_.entrance + 1; }
   void send_echo(Time begun, ByteSpan message, std::function<void(Duration)> then = {});
   void hear_echo(ByteSpan message);
+  void learn_from(const wire::Echo& echo, Time begun, Time sent);
   void tell(bool refused);
   void retire();
   void end();
@@ -85,6 +90,8 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
     Time begun;
     Time sent;
     std::function<void(Duration)> then;
+    // For a burst, how many of its answers are still to come.
+    int burst = 0;
   };
   std::list<SentEcho> echoes_;
   Time next_echo_ = Time::min();

@@ -4,7 +4,6 @@
 #include <optional>
 
 #include "base/time.h"
-#include "crypto/signing.h"
 
 namespace lh {
 
@@ -28,6 +27,8 @@ class VanguardRecord {
   std::optional<Duration> delay(Time now) const {
     return samples_ >= 2 && now < timed_until_ ? std::optional(least_) : std::nullopt;
   }
+  // Of any that it has had.
+  Duration least() const { return samples_ > 0 ? least_ : Duration::max(); }
 
  private:
   static constexpr Duration kTimingLife = 1h;
@@ -36,8 +37,5 @@ class VanguardRecord {
   Duration least_{};
   std::uint64_t samples_ = 0;
 };
-
-// A guard, and a vanguard behind it.
-using PinPair = std::pair<NodeId, NodeId>;
 
 }  // namespace lh

@@ -1,7 +1,6 @@
 #include "circuit/vanguard_watch.h"
 
 #include "feed/follower.h"
-#include "guard/path.h"
 #include "wire/codec.h"
 
 namespace lh {
@@ -21,41 +20,26 @@ constexpr Duration kFirstPause = 1s;
 }  // namespace
 
 VanguardWatch::VanguardWatch(CircuitContext& context, SharedTrunks& trunks, Colour colour,
-                             GuardWatch& guards, const RosterView& roster, const Pins& pins)
+                             GuardWatch& guards, PinHealth& health, const RosterView& roster)
     : context_(context),
       trunks_(trunks),
       colour_(colour),
       guards_(guards),
+      health_(health),
       roster_(roster),
-      pins_(pins),
       heartbeat_(context.loop) {}
 
-std::vector<PinPair> VanguardWatch::pairs_behind(const NodeId& guard) const {
-  std::vector<PinPair> pairs;
-  const RelayInfo* relay = guards_.find(guard);
-  if (relay == nullptr || !guards_.pinned(colour_).contains(guard)) return pairs;
-  for (const RelayInfo* vanguard : vanguards_behind(*relay, *roster_.current(), pins_)) {
-    pairs.emplace_back(guard, vanguard->id);
-  }
-  return pairs;
-}
-
-bool VanguardWatch::is_pinned(const PinPair& pair) const {
-  return std::ranges::count(pairs_behind(pair.first), pair) > 0;
-}
-
-bool VanguardWatch::is_silent(const PinPair& pair) const {
-  const auto found = probes_.find(pair);
-  return found != probes_.end() && found->second.silent;
+bool VanguardWatch::is_pinned(const PinHop& pair) const {
+  return std::ranges::count(choice_.behind(pair.guard), pair) > 0;
 }
 
 bool VanguardWatch::all_silent(const NodeId& guard) const {
-  const std::vector<PinPair> pairs = pairs_behind(guard);
+  const std::vector<PinHop> pairs = choice_.behind(guard);
   return !pairs.empty() &&
          std::ranges::all_of(pairs, std::bind_front(&VanguardWatch::is_silent, this));
 }
 
-void VanguardWatch::check(const PinPair& pair) {
+void VanguardWatch::check(const PinHop& pair) {
   const Time lately = context_.loop.now() - context_.pace.usual(2) -
                       (context_.pace.in_crowd() ? kTrustInCrowd : 0s);
   // The caller may be the pair's own probe, which `ask` would destroy if the pair is unpinned.
@@ -81,20 +65,20 @@ void VanguardWatch::beat() {
   std::set<NodeId> carriers;
   for (const Circuit* circuit : context_.followers) carriers.insert(circuit->path()[0]);
   if (!has_heartbeat()) carriers.clear();
-  std::set<PinPair> kept;
+  std::set<PinHop> kept;
   for (const NodeId& guard : carriers) {
-    const std::vector<PinPair> pairs = pairs_behind(guard);
+    const std::vector<PinHop> pairs = choice_.behind(guard);
     const auto first = std::ranges::find_if(pairs, [this](auto& pair) { return !is_silent(pair); });
     if (first != pairs.end()) kept.insert(*first);
   }
   for (auto& [pair, probe] : probes_) {
     probe.kept = kept.contains(pair);
-    if (probe.pulsing && !probe.kept && !probe.asked && !probe.silent) {
+    if (probe.pulsing && !probe.kept && !probe.asked && !is_silent(pair)) {
       probe.circuit.reset();
       probe.pulsing = false;
     }
   }
-  for (const PinPair& pair : kept) {
+  for (const PinHop& pair : kept) {
     Probe& probe = probes_.try_emplace(pair, context_.loop).first->second;
     probe.kept = true;
     if (!probe.pulsing) ask(pair);
@@ -106,18 +90,18 @@ void VanguardWatch::review() {
   const auto is_deaf = [this](const auto& pin) {
     return all_silent(pin.id) && !guards_.is_cut_off(pin.id);
   };
-  if (std::ranges::none_of(guards_.pinned(colour_).pins, is_deaf)) return;
+  if (std::ranges::none_of(choice_.pinned(colour_).pins, is_deaf)) return;
   const auto may_hear = [this](const NodeId& guard) { return !all_silent(guard); };
-  if (const RelayInfo* standby = guards_.standby(colour_, may_hear)) ask_all(standby->id);
+  if (const RelayInfo* standby = choice_.standby(colour_, may_hear)) ask_all(standby->id);
 }
 
 void VanguardWatch::ask_all(const NodeId& guard) {
-  for (const PinPair& pair : pairs_behind(guard)) {
+  for (const PinHop& pair : choice_.behind(guard)) {
     if (!is_silent(pair)) ask(pair);
   }
 }
 
-void VanguardWatch::ask(const PinPair& pair) {
+void VanguardWatch::ask(const PinHop& pair) {
   if (!is_pinned(pair)) return forget(pair);
   Probe& probe = probes_.try_emplace(pair, context_.loop).first->second;
   if (probe.asked) return;
@@ -126,25 +110,25 @@ void VanguardWatch::ask(const PinPair& pair) {
   if (!std::exchange(probe.put_off, true)) probe.timer.start(*rest, [this, pair] { send(pair); });
 }
 
-void VanguardWatch::send(const PinPair& pair) {
+void VanguardWatch::send(const PinHop& pair) {
   if (!is_pinned(pair)) return forget(pair);
   Probe& probe = probes_.at(pair);
   probe.put_off = false;
   probe.asked = context_.loop.now();
-  const bool echo = probe.circuit && !probe.silent;
+  const bool echo = probe.circuit && !is_silent(pair);
   echo ? probe.circuit->send({}) : build(pair, probe);
   const Duration patience = echo ? context_.pace.patience(2) : probe.circuit->patience();
   probe.timer.start(patience + kSlack, [this, pair] { overdue(pair); });
 }
 
-void VanguardWatch::build(const PinPair& pair, Probe& probe) {
+void VanguardWatch::build(const PinHop& pair, Probe& probe) {
   probe.pulsing = false;
-  probe.trunk = trunks_.through({guards_.find(pair.first)}).front();
+  probe.trunk = trunks_.through({choice_.find(pair.guard)}).front();
   probe.circuit = std::make_unique<Circuit>(context_, TrunkPath{probe.trunk});
-  probe.circuit->extend(pair.second, roster_->find(pair.second)->handshake_key, wire::KeepTrunk{});
+  probe.circuit->extend(pair.relay, roster_->find(pair.relay)->handshake_key, wire::KeepTrunk{});
   probe.circuit->on_reply = [this, pair](ByteSpan /*reply*/) { answered(pair); };
   probe.circuit->on_message = [this, pair, &probe](ByteSpan echo) {
-    if (!wire::decode<wire::Echo>(echo) || !(probe.asked || probe.silent || probe.pulsing))
+    if (!wire::decode<wire::Echo>(echo) || !(probe.asked || is_silent(pair) || probe.pulsing))
       return forget(pair);
     answered(pair);
   };
@@ -157,9 +141,9 @@ void VanguardWatch::build(const PinPair& pair, Probe& probe) {
   };
 }
 
-void VanguardWatch::overdue(PinPair pair) {
+void VanguardWatch::overdue(PinHop pair) {
   Probe& probe = probes_.at(pair);
-  const NodeId& guard = pair.first;
+  const NodeId& guard = pair.guard;
   const Time asked = *probe.asked;
   const auto wait_on = [this, pair, &probe] {
     probe.timer.start(context_.pace.patience(1) + kSlack, [this, pair] { overdue(pair); });
@@ -177,18 +161,18 @@ void VanguardWatch::overdue(PinPair pair) {
     return fell_silent(pair);
   // The guard itself may be what is silent. If it is not, the vanguard gets a little longer.
   guards_.check(guard);
-  const RelayInfo* relay = guards_.find(guard);
+  const RelayInfo* relay = choice_.find(guard);
   if (relay == nullptr) return forget(pair);
   context_.links.probe(peer_of(*relay), probe.ping.guard([wait_on](bool /*alive*/) { wait_on(); }));
 }
 
-void VanguardWatch::closed(PinPair pair) {
+void VanguardWatch::closed(PinHop pair) {
   Probe& probe = probes_.at(pair);
   const std::size_t hops = std::exchange(probe.circuit, nullptr)->hops();
   probe.pulsing = false;
   if (!probe.asked) return;
   if (probe.trunk && probe.trunk->rejected()) return fell_silent(pair);
-  if (hops == 0 || !context_.links.round_trip(pair.first)) return rest(pair);
+  if (hops == 0 || !context_.links.round_trip(pair.guard)) return rest(pair);
   if (hops == 1) return fell_silent(pair);
   // A circuit that has worked may end for many reasons.
   probe.asked.reset();
@@ -196,32 +180,32 @@ void VanguardWatch::closed(PinPair pair) {
   ask(pair);
 }
 
-void VanguardWatch::answered(PinPair pair) {
-  const bool was_silent = std::exchange(probes_.at(pair).silent, false);
+void VanguardWatch::answered(PinHop pair) {
+  const bool was_silent = health_.set_silent(pair, false);
   rest(pair);
-  for (const auto& pin : guards_.pinned(colour_).pins) {
-    if (pin.id == pair.first || all_silent(pin.id))
-      guards_.set_cut_off(pin.id, pin.id != pair.first);
+  for (const auto& pin : choice_.pinned(colour_).pins) {
+    if (pin.id == pair.guard || all_silent(pin.id))
+      guards_.set_cut_off(pin.id, pin.id != pair.guard);
   }
   if (was_silent) on_changed();
 }
 
 // The circuit stays, since a late answer is as good as any.
-void VanguardWatch::fell_silent(PinPair pair) {
-  const bool is_news = !std::exchange(probes_.at(pair).silent, true);
+void VanguardWatch::fell_silent(PinHop pair) {
+  const bool is_news = health_.set_silent(pair, true);
   rest(pair);
-  ask_all(pair.first);
+  ask_all(pair.guard);
   review();
   if (is_news) on_changed();
 }
 
-void VanguardWatch::rest(const PinPair& pair) {
+void VanguardWatch::rest(const PinHop& pair) {
   Probe& probe = probes_.at(pair);
   probe.asked.reset();
   probe.put_off = false;
   probe.trunk.reset();
   probe.ping.renew();
-  if (!probe.silent) {
+  if (!is_silent(pair)) {
     probe.pause = {};
     if (!probe.kept || !probe.circuit || !probe.circuit->built()) {
       return probe.timer.start(kIdleLife, [this, pair] { forget(pair); });
@@ -233,16 +217,17 @@ void VanguardWatch::rest(const PinPair& pair) {
   }
   probe.pause = std::clamp(2 * probe.pause, kFirstPause, guards_.longest_pause());
   probe.timer.start(context_.random.between(probe.pause / 2, probe.pause), [this, pair] {
-    const bool matters = guards_.is_cut_off(pair.first) || guards_.is_in_use(colour_, pair.first);
+    const bool matters = guards_.is_cut_off(pair.guard) || choice_.is_in_use(colour_, pair.guard);
     matters ? ask(pair) : forget(pair);
   });
 }
 
-void VanguardWatch::forget(PinPair pair) {
+void VanguardWatch::forget(PinHop pair) {
   probes_.erase(pair);
-  const auto shares_guard = [&](const auto& entry) { return entry.first.first == pair.first; };
+  health_.set_silent(pair, false);
+  const auto shares_guard = [&](const auto& entry) { return entry.first.guard == pair.guard; };
   // With no probe left, nothing would ever take the mark back.
-  if (std::ranges::none_of(probes_, shares_guard)) guards_.set_cut_off(pair.first, false);
+  if (std::ranges::none_of(probes_, shares_guard)) guards_.set_cut_off(pair.guard, false);
 }
 
 }  // namespace lh

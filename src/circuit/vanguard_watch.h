@@ -14,14 +14,10 @@ namespace lh {
 class VanguardWatch {
  public:
   VanguardWatch(CircuitContext& context, SharedTrunks& trunks, Colour colour, GuardWatch& guards,
-                const RosterView& roster, const Pins& pins);
+                PinHealth& health, const RosterView& roster);
 
-  // Its last probe failed. It is probed again until it answers.
-  bool is_silent(const PinPair& pair) const;
-  // It is silent, and there is another to use.
-  bool is_avoided(const PinPair& pair) const { return is_silent(pair) && !all_silent(pair.first); }
   // Probes it, unless something has just come through it.
-  void check(const PinPair& pair);
+  void check(const PinHop& pair);
   // Probes every vanguard behind it that is not known to be silent.
   void ask_all(const NodeId& guard);
   // For a host, whose visitors cannot tell it that they do not get through. It goes on until 15
@@ -41,7 +37,6 @@ class VanguardWatch {
     // While an answer is awaited: the guard's, and since when.
     std::shared_ptr<Trunk> trunk;
     std::optional<Time> asked;
-    bool silent = false;
     // An idle client sends it later, unless a visit calls for it.
     bool put_off = false;
     // It is the heartbeat's; and the vanguard has been asked to send echoes by itself on `circuit`.
@@ -52,28 +47,30 @@ class VanguardWatch {
     Lifetime ping;
   };
 
-  std::vector<PinPair> pairs_behind(const NodeId& guard) const;
-  bool is_pinned(const PinPair& pair) const;
+  // Its last probe failed. It is probed again until it answers.
+  bool is_silent(const PinHop& pair) const { return health_.is_silent(pair); }
+  bool is_pinned(const PinHop& pair) const;
   bool all_silent(const NodeId& guard) const;
   void await_beat();
   void beat();
-  void ask(const PinPair& pair);
-  void send(const PinPair& pair);
-  void build(const PinPair& pair, Probe& probe);
-  void overdue(PinPair pair);
-  void closed(PinPair pair);
-  void answered(PinPair pair);
-  void fell_silent(PinPair pair);
-  void rest(const PinPair& pair);
-  void forget(PinPair pair);
+  void ask(const PinHop& pair);
+  void send(const PinHop& pair);
+  void build(const PinHop& pair, Probe& probe);
+  void overdue(PinHop pair);
+  void closed(PinHop pair);
+  void answered(PinHop pair);
+  void fell_silent(PinHop pair);
+  void rest(const PinHop& pair);
+  void forget(PinHop pair);
 
   CircuitContext& context_;
   SharedTrunks& trunks_;
   const Colour colour_;
   GuardWatch& guards_;
+  const PinChoice& choice_ = guards_.choice();
+  PinHealth& health_;
   const RosterView& roster_;
-  const Pins& pins_;
-  std::map<PinPair, Probe> probes_;
+  std::map<PinHop, Probe> probes_;
   Timer heartbeat_;
   Time needed_until_{};
 };

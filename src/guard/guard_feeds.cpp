@@ -74,7 +74,8 @@ void GuardFeeds::note_found(RosterSearch::Source source) {
 }
 
 void GuardFeeds::search_if_all_fail() {
-  if (!amber_.failing() || !blue_.failing() || !has_guards() || guards_.uses_bridges()) return;
+  if (!amber_.failing() || !blue_.failing() || !has_guards() || guards_.choice().uses_bridges())
+    return;
   if (roster_.chain().outdated()) return;
   if (options_.seclusion > 0s && (guard_answered_ || !options_.new_addresses))
     return search_.begin_after_seclusion();
@@ -86,7 +87,7 @@ void GuardFeeds::search_if_all_fail() {
 }
 
 void GuardFeeds::rejoin(Rejoined done) {
-  if (guards_.uses_bridges()) throw Error("this host uses bridges, and asks nobody else");
+  if (guards_.choice().uses_bridges()) throw Error("this host uses bridges, and asks nobody else");
   if (!has_guards()) throw Error("this host has no guards yet, and is asking other relays already");
   rejoining_.push_back(std::move(done));
   if (rejoin_limit_.running()) return;
@@ -100,7 +101,7 @@ void GuardFeeds::end_rejoin(std::optional<RosterSearch::Source> source) {
 }
 
 std::optional<std::string> GuardFeeds::trouble() const {
-  const bool no_bridge = guards_.uses_bridges() && amber_.failing() && blue_.failing();
+  const bool no_bridge = guards_.choice().uses_bridges() && amber_.failing() && blue_.failing();
   return amber_.trouble(no_bridge ? "no bridge answers" : search_.trouble());
 }
 
@@ -116,7 +117,7 @@ void GuardFeeds::review() {
 
 void GuardFeeds::hurry(Colour colour) {
   if (!has_heard()) follower_of(has_guards() ? colour : Colour::kAmber).refresh();
-  if (guards_.none_answers(colour)) search_.hurry();
+  if (guards_.choice().none_answers(colour)) search_.hurry();
 }
 
 void GuardFeeds::end_pause(Colour colour) {
@@ -125,18 +126,19 @@ void GuardFeeds::end_pause(Colour colour) {
 }
 
 std::vector<Peer> GuardFeeds::in_use(Colour colour) const {
-  const RelayInfo* guard = guards_.current(colour);
+  const RelayInfo* guard = guards_.choice().current(colour);
   return guard != nullptr ? std::vector{peer_of(*guard)} : std::vector<Peer>();
 }
 
 // It takes a roster to find out that a bridge leads nowhere, so each is asked for the first one.
 std::vector<Peer> GuardFeeds::sources(Colour colour) const {
-  return guards_.uses_bridges() && roster_->height() == 0 ? stored(colour) : in_use(colour);
+  return guards_.choice().uses_bridges() && roster_->height() == 0 ? stored(colour)
+                                                                   : in_use(colour);
 }
 
 std::vector<Peer> GuardFeeds::stored(Colour colour) const {
   std::vector<Peer> peers;
-  for (const PinnedRelays::Pin& pin : guards_.pinned(colour).pins) {
+  for (const PinnedRelays::Pin& pin : guards_.choice().pinned(colour).pins) {
     if (is_banned(*roster_.current(), pin.id) || pins_.shuns(pin.id)) continue;
     if (!pin.addresses.empty()) {
       peers.push_back(peer_of(pin));

@@ -43,7 +43,7 @@ bool PathPicker::is_quicker(const RelayInfo& one, const RelayInfo& other) const 
 const RelayInfo* PathPicker::pick_vanguard(const RelayInfo& guard) const {
   RelayPath choices = vanguards_behind(guard, roster, pins);
   if (choices.empty()) return nullptr;
-  const auto silent = [this](const RelayInfo* relay) { return is_silent(relay->id); };
+  const auto silent = [this](const RelayInfo* relay) { return is_avoided(relay->id); };
   if (!std::ranges::all_of(choices, silent)) std::erase_if(choices, silent);
   std::ranges::shuffle(choices, random);
   const RelayInfo* best = choices.front();

@@ -20,7 +20,7 @@ struct PathPicker {
   const Pins& pins;
   Random& random;
   // Vanguards to use only if there are no others.
-  std::function<bool(const NodeId& vanguard)> is_silent;
+  std::function<bool(const NodeId& vanguard)> is_avoided;
   // The round trip to a vanguard, if it is known. The quickest of three drawn at random is used, so
   // a second always stays in use.
   std::function<std::optional<Duration>(const NodeId& vanguard)> delay;

@@ -40,10 +40,11 @@ bool StallCheck::forget_queue(const NodeId& guard) {
   return scheduler_.now() < std::exchange(record_of(guard).queued_until, {});
 }
 
-// A dial backs off as a link does, and only the other guards' links show the line that it met.
+// A dial or an idle link backs off too, and only the other guards' links show the line that it met.
 std::optional<NodeId> StallCheck::queued_link(const NodeId& guard) const {
   const auto has_queue = [this](const NodeId& id) { return links_.load(id).queue >= kLeastQueue; };
-  if (links_.quickest(guard)) return has_queue(guard) ? std::optional(guard) : std::nullopt;
+  if (has_queue(guard)) return guard;
+  if (links_.load(guard).cells_when_heard >= kLeastLoad) return std::nullopt;
   for (const auto& [other, record] : records_) {
     if (has_queue(other)) return other;
   }

@@ -21,8 +21,10 @@ class StallCheck {
 
   // Whether that round trip is much longer than the quickest of that guard's link.
   bool is_late(const NodeId& guard, Duration round_trip) const;
-  // An answer of that guard's is late.
-  void note_late(const NodeId& guard);
+  // An answer of that guard's has taken so long, or longer.
+  void note_round_trip(const NodeId& guard, Duration taken) {
+    if (is_late(guard, taken)) note_late(guard);
+  }
   // It has lately been late while carrying this node's load, or has answered a second dial.
   [[nodiscard]] bool is_behind_queue(const NodeId& guard);
   // Its link has ended. Returns whether it was behind a queue.
@@ -41,6 +43,7 @@ class StallCheck {
   };
 
   Record& record_of(const NodeId& guard);
+  void note_late(const NodeId& guard);
   void note_queue(const NodeId& guard);
   std::optional<NodeId> queued_link(const NodeId& guard) const;
 

@@ -93,7 +93,6 @@ class Link final : public Flight::Member, public std::enable_shared_from_this<Li
   void await_cells();
   void read();
   void count_carried(std::size_t cells);
-  void add_to_backlog(std::size_t cells, Time now);
   bool receive(MutableBytes cell);
   bool receive_open(std::uint32_t id, std::uint8_t topic, CellBody body);
   bool may_follow(std::uint32_t id);
@@ -171,7 +170,7 @@ class Link final : public Flight::Member, public std::enable_shared_from_this<Li
   Time last_heard_;
   // See Links::Load.
   Rate carried_{2s};
-  Time backlog_ends_;
+  std::uint64_t cells_carried_ = 0;
   Time asked_at_;
   Time pinged_at_;
   // Of a ping that samples the lag.

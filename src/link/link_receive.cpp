@@ -8,8 +8,6 @@ namespace {
 
 // Enough to grant credit to every channel and end it. More means a peer that asks and never reads.
 constexpr std::size_t kMostNotices = 2 * Links::kMostPerLink;
-// Or all that a quick guard has ever carried would excuse it when it slows.
-constexpr Duration kLongestBacklog = 5s;
 
 }  // namespace
 
@@ -33,7 +31,6 @@ void Link::read() {
       if (!stream_->blocked()) buffered_since_ = last_heard_;
     }
     count_carried(cells.size() / kCellSize);
-    add_to_backlog(cells.size() / kCellSize, last_heard_);
     for (; cells.size() >= kCellSize; cells = cells.subspan(kCellSize)) {
       const MutableBytes cell = cells.first(kCellSize);
       if (!(traced ? receive_traced(cell) : receive(cell)) || closed_) return false;
@@ -46,12 +43,9 @@ void Link::read() {
 }
 
 void Link::count_carried(std::size_t cells) {
-  if (!links_.identity_) carried_.count(last_heard_, static_cast<double>(cells));
-}
-
-void Link::add_to_backlog(std::size_t cells, Time now) {
-  const Duration work = Duration(1s) / Links::kLeastGuardRate * static_cast<int>(cells);
-  backlog_ends_ = std::min(std::max(backlog_ends_, now) + work, now + kLongestBacklog);
+  if (links_.identity_) return;
+  carried_.count(last_heard_, static_cast<double>(cells));
+  cells_carried_ += cells;
 }
 
 bool Link::receive(MutableBytes cell) {

@@ -249,7 +249,6 @@ std::size_t Link::write(std::size_t most, Order order) {
   }
   if (total == 0) return 0;
   stream_->count_sent(total, links_.turn_began_);
-  add_to_backlog(total, links_.turn_began_);
   links_.traffic_.sent += used;
   after_write(stream_->write(buffer.first(used)));
   for (const auto& [id, cells] : sent) {

@@ -168,8 +168,7 @@ void Links::time_answer(const NodeId& id, Duration taken) {
 Links::Load Links::load(const NodeId& id) const {
   const Link* link = established_link(id);
   if (link == nullptr) return {};
-  return {std::max(link->backlog_ends_ - loop_.now(), 0ns),
-          link->carried_.per_second(link->last_heard()),
+  return {link->carried_.per_second(link->last_heard()), link->cells_carried_,
           std::max(link->stream_->socket().progress().round_trip - link->quickest(), 0ns),
           link->stream_->unfinished()};
 }

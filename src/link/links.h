@@ -121,15 +121,12 @@ class Links {
   void time_answer(const NodeId& id, Duration taken);
   // How long ago anything came from a peer, if there is an open link to it.
   std::optional<Duration> quiet_for(const NodeId& id) const;
-  // In cells a second: a tenth of what a relay needs to become pinnable.
-  static constexpr int kLeastGuardRate = 100;
   // Of an origin's open link, or else zeros.
   struct Load {
-    // How long a peer that passes on kLeastGuardRate cells a second would still need for those that
-    // have crossed the link, either way.
-    Duration backlog{};
     // A second: those that the peer sends, and those for which it gives credit.
     double cells_when_heard = 0;
+    // The same, in all.
+    std::uint64_t cells = 0;
     // How far TCP's own round trip is above the quickest.
     Duration queue{};
     // The bytes of a frame that is not yet whole.

@@ -5,6 +5,7 @@
 #include "director.h"
 #include "guard/pins_file.h"
 #include "report.h"
+#include "running.h"
 
 namespace lh::sim {
 namespace {
@@ -32,18 +33,23 @@ Json visits_behind(double kilobytes_a_second, Standbys standbys, std::uint64_t s
   scenario.machines.back().clients = clients;
   Cast cast(scenario, seed);
   const Director director(cast, false);
-  cast.fabric.run_until(cast.zero);
   const Cast::Service& service = cast.services.at(0);
-  const NodeId guard = [&] {
+  const auto guard = [&](std::size_t place) -> Member& {
     const Acting acting(service.host()->node);
     const Pins pins = restore_pins(Path(kState) / "guards", {}).value();
-    return pins.guards_of(colour_of(service.address)).pins.at(0).id;
-  }();
-  for (const Member& member : cast.members) {
-    if (member.history.id == guard)
-      member.node.machine.set_line({.up_mbit = kilobytes_a_second * 8 / 1000});
+    const NodeId id = pins.guards_of(colour_of(service.address)).pins.at(place).id;
+    return *std::ranges::find(cast.members, id, [](const Member& it) { return it.history.id; });
+  };
+  if (standbys == Standbys::kOutOfReach) {
+    cast.fabric.run_until(cast.ramp_end);
+    service.host()->node.machine.block_dials();
+    // Which ends the link that the host keeps to it.
+    kill(guard(1));
+    cast.fabric.run_until(cast.ramp_end + 300ms);
+    launch_relay(cast, guard(1), 0);
   }
-  if (standbys == Standbys::kOutOfReach) service.host()->node.machine.block_dials();
+  cast.fabric.run_until(cast.zero);
+  guard(0).node.machine.set_line({.up_mbit = kilobytes_a_second * 8 / 1000});
   cast.fabric.run_until(director.end());
   // The director is gone by the time that the nodes stop.
   for (const Member& member : cast.members) member.node.on_log = [](auto...) {};

@@ -49,7 +49,9 @@ class GuardFeedsTest : public testing::Test {
   RosterView view_{loop_, network_.file};
   Links links_{loop_, {}};
   Pins pins_{.split = Secret::generate()};
-  GuardWatch guards_{loop_, random_, links_, view_, pins_, [] { return 0s; }};
+  PinHealth health_{loop_, 100ms};
+  PinChoice choice_{loop_, random_, view_, pins_, health_};
+  GuardWatch guards_{loop_, random_, links_, view_, choice_, health_, [] { return 0s; }};
 };
 
 TEST_F(GuardFeedsTest, NoOutsiderIsAskedWhileAStoredGuardOfEitherColourWouldAnswer) {

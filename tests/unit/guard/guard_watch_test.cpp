@@ -37,7 +37,7 @@ class GuardWatchTest : public testing::Test {
   }
 
   const NodeId& id(std::size_t guard) const { return guards_.at(guard).node.peer.id; }
-  const NodeId& current() const { return watch_.current(Colour::kAmber)->id; }
+  const NodeId& current() const { return choice_.current(Colour::kAmber)->id; }
   bool run_with(const std::vector<std::size_t>& awake, const std::function<bool()>& done) {
     return run_until(loop_, [&] {
       for (const std::size_t guard : awake) run_for(guards_.at(guard).loop, 1ms);
@@ -52,7 +52,11 @@ class GuardWatchTest : public testing::Test {
   RosterView view_{loop_, network_.file};
   Links links_{loop_, {}};
   Pins pins_;
-  GuardWatch watch_{loop_, random_, links_, view_, pins_, [] { return Duration(); }};
+  PinHealth health_{loop_, 100ms};
+  PinChoice choice_{loop_, random_, view_, pins_, health_};
+  // A host's, unless a test changes it.
+  Duration spread_{};
+  GuardWatch watch_{loop_, random_, links_, view_, choice_, health_, [this] { return spread_; }};
   int changes_ = 0;
 };
 
@@ -78,6 +82,7 @@ TEST_F(GuardWatchTest, TheThirdTakesOverFromTwoThatAreSilent) {
 }
 
 TEST_F(GuardWatchTest, ASilentStandbyIsNotDialledAgainOnceAnEarlierGuardAnswers) {
+  spread_ = 1s;
   watch_.check(id(0));
   ASSERT_TRUE(run_with({2}, [&] { return current() == id(2); }));
   ASSERT_TRUE(run_with({0, 2}, [&] { return current() == id(0) && links_.link_count() == 2; }));
@@ -103,7 +108,7 @@ class GuardWatchInCrowd : public testing::Test {
     while (changes.size() < 80) changes.emplace_back(draw_relay(random_));
     signed_at_ = loop_.wall() - std::chrono::floor<std::chrono::seconds>(roster_age);
     view_.adopt(network_.extend(signed_at_, changes));
-    watch_.emplace(clock_, random_, links_, view_, pins_, [] { return Duration(10s); });
+    watch_.emplace(clock_, random_, links_, view_, choice_, health_, [] { return Duration(10s); });
   }
   void link_to_guard() {
     links_.probe(guard_.peer, [](bool /*alive*/) {});
@@ -125,6 +130,8 @@ class GuardWatchInCrowd : public testing::Test {
   Pins pins_;
   Links links_{loop_, {}};
   ManualScheduler clock_;
+  PinHealth health_{clock_, 100ms};
+  PinChoice choice_{clock_, random_, view_, pins_, health_};
   std::optional<GuardWatch> watch_;
 };
 
@@ -134,7 +141,7 @@ TEST_F(GuardWatchInCrowd, AnIdleClientRestsBeforeItDialsAgainUntilAVisitNeedsTha
   watch_->check(guard_.peer.id);
   EXPECT_TRUE(rests());
   EXPECT_LE(watch_->resting_until(Colour::kAmber), clock_.now() + 2min);
-  EXPECT_FALSE(watch_->none_answers(Colour::kAmber));
+  EXPECT_FALSE(choice_.none_answers(Colour::kAmber));
   watch_->hurry(Colour::kBlue);
   EXPECT_EQ(links_.link_count(), 0);
   watch_->hurry(Colour::kAmber);
@@ -149,7 +156,7 @@ TEST_F(GuardWatchInCrowd, AGuardIsNotBlamedForALinkThatTheNodeCutItself) {
   links_.give_up_dial(guard_.peer.id);
   loop_.run_ready();
   clock_.advance(1min);
-  EXPECT_EQ(watch_->current(Colour::kAmber)->id, guard_.peer.id);
+  EXPECT_EQ(choice_.current(Colour::kAmber)->id, guard_.peer.id);
   EXPECT_EQ(links_.link_count(), 0);
 }
 
@@ -157,7 +164,7 @@ TEST_F(GuardWatchInCrowd, OnANewNetworkAGuardThatFailedIsDialledAtOnce) {
   start(1h);
   watch_->check(guard_.peer.id);
   links_.give_up_dial(guard_.peer.id);
-  ASSERT_TRUE(run_until(loop_, [&] { return watch_->stood_in_for(guard_.peer.id); }));
+  ASSERT_TRUE(run_until(loop_, [&] { return choice_.stood_in_for(guard_.peer.id); }));
   watch_->hurry(Colour::kAmber);
   EXPECT_EQ(links_.link_count(), 0);
   watch_->retry_now(Colour::kAmber);
@@ -168,7 +175,7 @@ TEST_F(GuardWatchInCrowd, ARestartedClientRestsFromItsStartUntilAVisit) {
   start(1min);
   EXPECT_TRUE(watch_->rest_at_start());
   EXPECT_TRUE(rests());
-  EXPECT_FALSE(watch_->none_answers(Colour::kAmber));
+  EXPECT_FALSE(choice_.none_answers(Colour::kAmber));
   EXPECT_EQ(links_.link_count(), 0);
   watch_->hurry(Colour::kAmber);
   EXPECT_EQ(links_.link_count(), 1);
@@ -180,16 +187,16 @@ TEST_F(GuardWatchInCrowd, AClientDoesNotRestAfterALongAbsence) {
   EXPECT_FALSE(rests());
 }
 
-TEST_F(GuardWatchInCrowd, ALateGuardIsLeftEarlyOnlyOnTheRostersWord) {
+TEST_F(GuardWatchInCrowd, AGuardThatOwesAnAnswerIsLeftAtOnceOnlyOnTheRostersWord) {
   start(1h);
   link_to_guard();
   run_for(loop_, 2 * links_.round_trip(guard_.peer.id).value());
   watch_->check(guard_.peer.id);
-  clock_.advance(2499ms);
+  clock_.advance(StallCheck::kLate - 1ms);
   EXPECT_EQ(links_.link_count(), 1) << "the standby was dialled";
-  EXPECT_FALSE(watch_->stood_in_for(guard_.peer.id));
+  EXPECT_FALSE(watch_->is_given_up(guard_.peer.id));
   view_.adopt(network_.extend(signed_at_ + 1s, {wire::MarkDown{guard_.peer.id}}));
-  EXPECT_TRUE(watch_->stood_in_for(guard_.peer.id));
+  EXPECT_TRUE(watch_->is_given_up(guard_.peer.id));
 }
 
 }  // namespace

@@ -182,7 +182,7 @@ TEST_F(PathTest, AThirdHopCannotTellThatItHasMovedToTheGuardsSubnet) {
     const Roster roster(state_);
     Random random(2);
     const PathPicker usual = picker(roster);
-    const PathPicker seeded{roster, roster, pins_, random, usual.is_silent, usual.delay};
+    const PathPicker seeded{roster, roster, pins_, random, usual.is_avoided, usual.delay};
     int count = 0;
     for (int i = 0; i < 800; ++i) {
       count += seeded.stem(*roster.find(guard), true).at(2)->id == spy ? 1 : 0;
@@ -240,7 +240,7 @@ TEST_F(PathTest, TheGuardIsNeverItsOwnThirdHop) {
 TEST_F(PathTest, SilenceNeverLeadsOutsideTheVanguards) {
   const Roster roster(state_);
   PathPicker wary = picker(roster);
-  wary.is_silent = [](const NodeId& /*vanguard*/) { return true; };
+  wary.is_avoided = [](const NodeId& /*vanguard*/) { return true; };
   const RelayPath path = wary.stem(*roster.find(amber()[0].id), false);
   ASSERT_EQ(path.size(), 3U);
   EXPECT_TRUE(pins_.vanguards.contains(path[1]->id));

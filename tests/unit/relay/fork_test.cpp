@@ -300,7 +300,7 @@ TEST_F(ForkTest, AnOriginLearnsWhichHopWasNotReached) {
   for (const int relay : {2, 1}) {
     nodes_[relay]->links.serve(Topic::kCircuit, [](std::unique_ptr<Channel> /*dropped*/) {});
     bool suspected = false;
-    context_.on_vanguard_suspected = [&](const PinPair& /*pair*/) { suspected = true; };
+    context_.on_vanguard_suspected = [&](const PinHop& /*pair*/) { suspected = true; };
     const Watched stem(build({0, 1, 2}, wire::Forward{}));
     EXPECT_FALSE(answers(stem));
     EXPECT_EQ(stem.circuit->hops(), relay);

@@ -39,7 +39,7 @@ class RefusalTest : public SwitchboardTest {
 };
 
 TEST_F(RefusalTest, APinnedHopThatRefusesIsAskedAgainWithTheSameHandshakeAndIsNotSuspected) {
-  context_.on_vanguard_suspected = [](const PinPair& /*pair*/) { ADD_FAILURE(); };
+  context_.on_vanguard_suspected = [](const PinHop& /*pair*/) { ADD_FAILURE(); };
   for (const int relay : {0, 1}) {
     drop_trunks();
     refused_.clear();
@@ -53,7 +53,7 @@ TEST_F(RefusalTest, APinnedHopThatRefusesIsAskedAgainWithTheSameHandshakeAndIsNo
 }
 
 TEST_F(RefusalTest, AForkThatAPinnedHopRefusesIsSentAgainUnderANewStep) {
-  context_.on_vanguard_suspected = [](const PinPair& /*pair*/) { ADD_FAILURE(); };
+  context_.on_vanguard_suspected = [](const PinHop& /*pair*/) { ADD_FAILURE(); };
   ASSERT_TRUE(answers(Watched(build({0, 1, 2}, wire::Forward{}))));
   for (const int relay : {0, 1}) {
     refused_.clear();
@@ -102,7 +102,7 @@ TEST_F(RefusalTest, BehindAStrainedGuardSlownessPromptsNoProbe) {
     context_.strain = {};
     if (strain) context_.strain.hold(nodes_[0]->peer.id, loop_.now(), 1h);
     bool prompted = false;
-    context_.on_vanguard_suspected = [&](const PinPair& /*pair*/) { prompted = true; };
+    context_.on_vanguard_suspected = [&](const PinHop& /*pair*/) { prompted = true; };
     stem.circuit->suspect();
     EXPECT_EQ(prompted, !strain);
   }

@@ -1,0 +1,90 @@
+#pragma once
+
+#include "circuit/pin_trial.h"
+#include "guard/pin_choice.h"
+#include "guard/pin_load.h"
+
+namespace lh {
+
+// Follows the echoes of one colour's pins for PinHealth, and has a late pin passed over.
+//
+// The far side chooses an origin's load, and must not be able to move it. So a late pin is left
+// only while this node's load is as usual and under a quarter of the pin's weight, and once another
+// has been prompt and carried twice that load. Whatever the far side's load fills, be it the pin or
+// this node's line, fails one of those tests.
+class Failover {
+ public:
+  struct Policy {
+    // See PinHealth.
+    Duration limit;
+    // How long a pin must have been late, and the least time between the echoes that show it.
+    Duration late_for{};
+    Duration echo_gap{};
+    // How long past the quickest round trip a guard's echo may be owed, before that counts.
+    Duration guards_grace;
+    // See PinChoice::pass_over.
+    Duration hold;
+    // In cells a second, whatever this node's load.
+    double least_rate = 0;
+    // Whether it dials a guard for a trial. A host keeps that link open instead.
+    bool dials = false;
+  };
+  static Policy for_client();
+  static Policy for_host();
+
+  Failover(CircuitContext& context, SharedTrunks& trunks, PinHealth& health, PinChoice& choice,
+           const RosterView& roster, const Policy& policy);
+
+  // Sends an echo, unless that pin has just been timed.
+  void sample(Trunk& trunk);
+  // The guard was taken for silent, and answers after all. A slow one does so as soon as it is
+  // left.
+  void note_return(const NodeId& guard);
+
+ private:
+  // A pin that owes an echo or is late.
+  struct Suspect {
+    explicit Suspect(Scheduler& scheduler) : timer(scheduler) {}
+    std::shared_ptr<Trunk> trunk;
+    // When it became one, and how many cells its guard's link had carried by then.
+    Time since;
+    std::uint64_t cells_before = 0;
+    Time late_since = Time::max();
+    std::unique_ptr<PinTrial> trial;
+    Timer timer;
+  };
+  struct History {
+    Time asked = Time::min();
+    Time next_trial = Time::min();
+  };
+
+  Time now() const { return context_.loop.now(); }
+  Duration quickest(const PinHop& pin) const;
+  Duration grace(const PinHop& pin) const;
+  PinLoad& load_of(const NodeId& guard);
+  void asked(Trunk& trunk, Duration own_delay);
+  void answered(Trunk& trunk, Duration taken);
+  void review_after(const PinHop& pin, Duration wait);
+  void review(PinHop pin);
+  bool awaits_guard(const PinHop& pin) const;
+  bool is_excused(const PinHop& pin) const;
+  bool may_be_own_doing(const PinHop& pin, const RelayInfo& other);
+  void begin_trial(const PinHop& pin, const RelayInfo& other);
+  void end_trial(PinHop pin, bool passed);
+  void dismiss(const PinHop& pin);
+
+  CircuitContext& context_;
+  SharedTrunks& trunks_;
+  PinHealth& health_;
+  PinChoice& choice_;
+  const RosterView& roster_;
+  const Policy policy_;
+  std::map<PinHop, History> histories_;
+  std::map<PinHop, Suspect> suspects_;
+  std::map<NodeId, PinLoad> loads_;
+  // A vanguard's, which is sampled if the guard's echo is prompt.
+  std::weak_ptr<Trunk> next_sample_;
+  Lifetime lifetime_;
+};
+
+}  // namespace lh

@@ -1,0 +1,60 @@
+#include "guard/pin_health.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace lh {
+namespace {
+
+constexpr Duration kMemory = 10s;
+// Of the mean, when echoes follow each other closely. After a long gap the newest has all of it.
+constexpr double kNewestWeight = 0.25;
+// So that a few prompt answers outweigh one stall.
+constexpr Duration kLongestSample = 1s;
+// An echo waits for this node's loop as it leaves and as it returns, and a busy link is read over
+// several turns.
+constexpr int kOwnDelaysInEcho = 4;
+
+}  // namespace
+
+double PinHealth::Fading::share_left(Time now) const {
+  return since ? std::exp(-in_seconds(now - *since) / in_seconds(kMemory)) : 0;
+}
+
+bool PinHealth::is_silent(const PinHop& pin) const {
+  const auto found = records_.find(pin);
+  return found != records_.end() && found->second.silent;
+}
+
+PinHealth::Verdict PinHealth::verdict(const PinHop& pin) const {
+  if (is_silent(pin)) return Verdict::kSilent;
+  return lateness(pin) > limit_ ? Verdict::kLate : Verdict::kPrompt;
+}
+
+Duration PinHealth::lateness(const PinHop& pin) const {
+  const auto found = records_.find(pin);
+  if (found == records_.end()) return 0s;
+  const Record& record = found->second;
+  const Duration seen = std::max(record.mean.at(clock_.now()), record.overdue);
+  return std::max(seen - kOwnDelaysInEcho * record.own_delay.at(clock_.now()), 0ns);
+}
+
+void PinHealth::note_answer(const PinHop& pin, Duration excess) {
+  Record& record = records_[pin];
+  const double kept = (1 - kNewestWeight) * record.mean.share_left(clock_.now());
+  const Duration sample = std::clamp<Duration>(excess, 0s, kLongestSample);
+  record.mean = {scaled(record.mean.value, kept) + scaled(sample, 1 - kept), clock_.now()};
+  record.overdue = {};
+}
+
+void PinHealth::note_own_delay(const PinHop& pin, Duration delay) {
+  Fading& peak = records_[pin].own_delay;
+  peak = {std::max(peak.at(clock_.now()), std::min(delay, kLongestSample)), clock_.now()};
+}
+
+bool PinHealth::set_silent(const PinHop& pin, bool silent) {
+  return std::exchange(records_[pin].silent, silent) != silent;
+}
+
+}  // namespace lh
