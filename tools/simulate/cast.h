@@ -84,6 +84,8 @@ class Cast {
   std::vector<std::vector<Machine*>> machines;
   std::vector<Service> services;
   NetworkFile network;
+  // When a fault had each one dead, frozen, cut off or on a worse line.
+  std::map<NodeId, std::vector<Span>> struck_relays;
 
  private:
   void add_group(std::size_t place);

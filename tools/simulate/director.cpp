@@ -115,9 +115,15 @@ Time Director::end_of(const FaultPlan& fault) const {
   return fault.until ? cast_.zero + *fault.until : Time::max();
 }
 
+void Director::note_strike(const Member& member, Time until) const {
+  if (member.node.role == Role::kRelay)
+    cast_.struck_relays[member.history.id].emplace_back(cast_.fabric.now(), until);
+}
+
 void Director::note_harm(Member& member, const FaultPlan& fault, Time until) const {
   const Time now = cast_.fabric.now();
   member.history.out.emplace_back(now, until);
+  if (fault.kind != Kind::kSplit) note_strike(member, until);
   if (fault.kind == Kind::kCut || fault.kind == Kind::kSplit)
     member.history.cuts.emplace_back(now, until);
   if (fault.apart) member.history.apart_from = std::min(member.history.apart_from, now);
@@ -130,9 +136,8 @@ void Director::strike_machines(const FaultPlan& fault) {
   const bool cuts = fault.kind == Kind::kCut;
   for (Machine* machine : struck) cuts ? machine->cut() : machine->set_line(fault.line);
   for (Member& member : cast_.members) {
-    if (cuts && member.group == group && member.node.machine.number() >= struck[0]->number()) {
-      note_harm(member, fault, end_of(fault));
-    }
+    if (member.group != group || member.node.machine.number() < struck[0]->number()) continue;
+    cuts ? note_harm(member, fault, end_of(fault)) : note_strike(member, end_of(fault));
   }
   at(end_of(fault), [=, this] {
     const Line& own = cast_.scenario.machines[group].hardware.line;

@@ -35,6 +35,7 @@ class Director {
   void sabotage(FaultPlan::Promise promise);
   std::vector<Member*> running(Among among, std::optional<Role> role);
   std::vector<Member*> draw(std::vector<Member*> from, const FaultPlan& fault);
+  void note_strike(const Member& member, Time until) const;
   void note_harm(Member& member, const FaultPlan& fault, Time until) const;
   Time end_of(const FaultPlan& fault) const;
 

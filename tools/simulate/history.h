@@ -9,6 +9,7 @@
 #include "crypto/hash.h"
 #include "crypto/signing.h"
 #include "proxy/failure.h"
+#include "wire/hop.h"
 #include "wire/instance.h"
 #include "wire/roster.h"
 
@@ -21,6 +22,25 @@ inline bool overlaps(const std::vector<Span>& spans, Time from, Time until) {
   return std::ranges::any_of(
       spans, [&](const Span& span) { return span.first <= until && from <= span.second; });
 }
+
+// A circuit that an origin began to use.
+struct PathRecord {
+  enum class Purpose : std::uint8_t { kStem, kPoint, kRendezvous };
+
+  PathRecord(Time now, Colour behind, const wire::HopRole& role, std::vector<NodeId> path)
+      : at(now), colour(behind), relays(std::move(path)) {
+    if (std::holds_alternative<wire::ToIntroPoint>(role)) purpose = Purpose::kPoint;
+    if (const auto* await = std::get_if<wire::Await>(&role)) cookie = await->cookie;
+    if (const auto* join = std::get_if<wire::Join>(&role)) cookie = join->cookie;
+    if (cookie) purpose = Purpose::kRendezvous;
+  }
+
+  Time at;
+  Colour colour;
+  Purpose purpose = Purpose::kStem;
+  std::vector<NodeId> relays;
+  std::optional<wire::Cookie> cookie;
+};
 
 // A visit, a chat's message, a download or a fetch.
 struct RequestRecord {
@@ -35,6 +55,8 @@ struct RequestRecord {
   Time ended = Time::max();
   // Empty for success. It names a constant.
   std::string_view outcome = "unfinished";
+  // If it failed or was slow after a fault had struck a relay: all that its client began meanwhile.
+  std::vector<PathRecord> paths;
 };
 
 struct Version {
@@ -95,6 +117,8 @@ struct History {
   std::uint64_t unacknowledged = 0;
   std::vector<FetchRecord> fetches;
   std::deque<FloodRecord> floods;
+  // For a host: its circuits to points, and those joins that crossed a struck relay.
+  std::deque<PathRecord> paths;
   // For a host whose services have others too.
   std::vector<RunRecord> runs;
   std::deque<DeliveryRecord> deliveries;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "instance_checks.h"
+#include "positions.h"
 #include "promises.h"
 #include "waits.h"
 
@@ -216,6 +217,7 @@ Json report(const Cast& cast) {
              {"publishes", describe_publishes(cast)},
              {"shares", describe_shares(cast)},
              {"weights", describe_weights(cast)},
+             {"positions", describe_positions(cast, waits)},
              {"floods", Json::object()},
              {"promises", check_promises(cast)},
              {"goals", Json::array()}};

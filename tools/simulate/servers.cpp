@@ -87,6 +87,8 @@ class HostProgram final : public Program {
                       .threads = cast.scenario.machines[member.group].host_threads - 1,
                       .points_at_seats = cast.scenario.hello_in_lookup}),
         gap_(std::max(cast.ramp_end - loop_.now(), 0ns) / member.services.size()) {
+    if (!cast.scenario.faults.empty())
+      host_.origin().on_path = std::bind_front(&HostProgram::record_path, this);
     start(0, loop_.now());
   }
 
@@ -104,6 +106,14 @@ class HostProgram final : public Program {
   }
 
  private:
+  void record_path(Colour colour, const wire::HopRole& role, const std::vector<NodeId>& path) {
+    const auto was_struck = [this](const NodeId& id) { return cast_.struck_relays.contains(id); };
+    if (std::holds_alternative<wire::ToIntroPoint>(role) ||
+        (std::holds_alternative<wire::Join>(role) && std::ranges::any_of(path, was_struck))) {
+      member_.history.paths.emplace_back(loop_.now(), colour, role, path);
+    }
+  }
+
   void accept(std::unique_ptr<Socket> socket) {
     const Cast::Service& service = cast_.services[member_.services.front()];
     crowd::Answerer& answerer = answerers_.add(

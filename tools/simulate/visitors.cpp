@@ -3,6 +3,7 @@
 
 #include "base/owned.h"
 #include "flood.h"
+#include "positions.h"
 #include "programs.h"
 #include "reader.h"
 
@@ -14,6 +15,7 @@ using Kind = Traffic::Kind;
 constexpr std::uint32_t kChatMessage = 200;
 constexpr Duration kChatPause = 10s;
 constexpr Duration kPauseAfterFailure = 1s;
+constexpr Duration kPathsKept = 1min;
 
 class ClientsProgram final : public Program {
  public:
@@ -26,6 +28,8 @@ class ClientsProgram final : public Program {
         : reader(loop, std::move(call), host), pattern(like), pause(loop) {}
     crowd::Reader reader;
     const RequestRecord pattern;
+    // The place of its client.
+    std::size_t client = 0;
     // Null between pages.
     RequestRecord* record = nullptr;
     Timer pause;
@@ -55,6 +59,8 @@ class ClientsProgram final : public Program {
   // Its own, so that a change in the product's draws leaves the traffic as it was.
   Dice dice_;
   Client::Options options_;
+  // The latest, each with the place of its client.
+  std::deque<std::pair<std::size_t, PathRecord>> paths_;
   std::vector<std::unique_ptr<Client>> clients_;
   Owned<Errand> errands_;
   Owned<Fetch> fetches_;
@@ -109,7 +115,13 @@ Client& ClientsProgram::client(std::size_t place) {
   const Duration error = own.between(3min, 9min) * (own.below(2) == 0 ? 1 : -1);
   options_.origin.clock_skew =
       has_wrong_clock(place) ? std::chrono::floor<std::chrono::seconds>(error) : 0s;
-  return *(clients_[place] = std::make_unique<Client>(loop_, options_));
+  Client& made = *(clients_[place] = std::make_unique<Client>(loop_, options_));
+  if (cast_.scenario.faults.empty()) return made;
+  made.origin().on_path = [this, place](Colour colour, const auto& role, const auto& path) {
+    paths_.emplace_back(place, PathRecord(loop_.now(), colour, role, path));
+    while (paths_.front().second.at < loop_.now() - kPathsKept) paths_.pop_front();
+  };
+  return made;
 }
 
 void ClientsProgram::begin(std::size_t traffic) {
@@ -151,7 +163,9 @@ ClientsProgram::Errand& ClientsProgram::open(std::size_t traffic) {
     host = service.host()->node.number;
   }
   auto call = client(place).connect({{.service = address}, Cast::kServicePort});
-  return errands_.add(std::make_unique<Errand>(loop_, std::move(call), host, pattern));
+  Errand& errand = errands_.add(std::make_unique<Errand>(loop_, std::move(call), host, pattern));
+  errand.client = place;
+  return errand;
 }
 
 void ClientsProgram::ask(Errand& errand, Time due, std::uint32_t size) {
@@ -166,6 +180,12 @@ void ClientsProgram::close(Errand& errand, std::string_view outcome) {
   record.ended = loop_.now();
   record.first_byte = errand.reader.first_byte().value_or(record.ended);
   record.outcome = outcome;
+  const bool went_well = outcome.empty() && record.first_byte <= record.due + kSlowVisit;
+  if (went_well || cast_.struck_relays.empty()) return;
+  for (auto path = paths_.rbegin(); path != paths_.rend() && path->second.at >= record.due;
+       ++path) {
+    if (path->first == errand.client) record.paths.push_back(path->second);
+  }
 }
 
 std::uint32_t ClientsProgram::draw_size(const Traffic& traffic) {

@@ -60,6 +60,14 @@ void Waits::add(const Member& client, const RequestRecord& request) {
   count_in(request.service < services / 2 ? "usual" : "rare");
 }
 
+std::vector<const RequestRecord*> Waits::requests(const std::string& group) const {
+  std::vector<const RequestRecord*> all;
+  const auto found = groups_.find(group);
+  if (found == groups_.end()) return all;
+  for (const auto& slice : found->second) all.insert(all.end(), slice.begin(), slice.end());
+  return all;
+}
+
 Json Waits::groups(std::size_t first, std::size_t end) const {
   Json all = Json::object();
   for (const auto& [name, slices] : groups_) {

@@ -14,6 +14,7 @@ class Waits {
   Json groups(std::size_t first, std::size_t end) const;
   // Null if it had none.
   Json group(const std::string& name, std::size_t first, std::size_t end) const;
+  std::vector<const RequestRecord*> requests(const std::string& group) const;
   // Of every entry of kind `visits`, whether counted apart or not.
   std::uint64_t visits() const { return visits_; }
 
