@@ -1,6 +1,7 @@
 #include "circuit/failover.h"
 
 #include "base/log.h"
+#include "feed/follower.h"
 #include "roster/classes.h"
 
 namespace lh {
@@ -172,21 +173,29 @@ bool Failover::may_be_own_doing(const PinHop& pin, const RelayInfo& other) {
 }
 
 void Failover::begin_trial(const PinHop& pin, const RelayInfo& other) {
-  const double load = load_of(pin.guard).peak();
   const PinHop rival{pin.is_guard() ? other.id : pin.guard, other.id};
-  std::shared_ptr<Trunk> trunk = trunks_.through({choice_.find(rival.guard)}).front();
-  // A client shares no vanguard's trunk.
-  if (!pin.is_guard()) trunk = std::make_shared<Trunk>(context_, TrunkPath{trunk}, other);
   // It must save half of the delay. If it is late by its own standard, the queue is everywhere.
-  const auto is_prompt = [this, pin, rival](Duration taken) {
-    const Duration saving = health_.lateness(pin) / 2;
-    return taken <= quickest(pin) + saving && health_.lateness(rival) <= saving &&
-           taken <= quickest(rival) + policy_.limit / 2;
+  const Duration saving = health_.lateness(pin) / 2;
+  const auto is_prompt = [this, rival, saving](Duration taken) {
+    return health_.lateness(rival) <= saving && taken <= quickest(rival) + policy_.limit / 2;
   };
   suspects_.at(pin).trial = std::make_unique<PinTrial>(
-      context_.loop, std::move(trunk),
-      PinTrial::Demands{is_prompt, std::max(2 * load, policy_.least_rate)},
+      context_,
+      PinTrial::Terms{.guard = peer_of(*choice_.find(rival.guard)),
+                      .trunk = std::bind_front(&Failover::trunk_to, this, rival),
+                      .longest_trip = quickest(pin) + saving,
+                      .is_prompt = is_prompt,
+                      .rate = std::max(2 * load_of(pin.guard).peak(), policy_.least_rate)},
       std::bind_front(&Failover::end_trial, this, pin));
+}
+
+// A vanguard's is the trial's own, since a client shares none.
+std::shared_ptr<Trunk> Failover::trunk_to(const PinHop& pin) {
+  const RelayInfo* guard = choice_.find(pin.guard);
+  const RelayInfo* relay = pin.is_guard() ? guard : roster_->find(pin.relay);
+  if (guard == nullptr || relay == nullptr) return nullptr;
+  const TrunkPath first = trunks_.through({guard});
+  return pin.is_guard() ? first.front() : std::make_shared<Trunk>(context_, first, *relay);
 }
 
 void Failover::end_trial(PinHop pin, bool passed) {

@@ -70,6 +70,7 @@ class Failover {
   bool is_excused(const PinHop& pin) const;
   bool may_be_own_doing(const PinHop& pin, const RelayInfo& other);
   void begin_trial(const PinHop& pin, const RelayInfo& other);
+  std::shared_ptr<Trunk> trunk_to(const PinHop& pin);
   void end_trial(PinHop pin, bool passed);
   void dismiss(const PinHop& pin);
 

@@ -5,8 +5,9 @@
 namespace lh {
 namespace {
 
-// For a dial, a handshake and the first echo.
-constexpr Duration kFirstAnswer = 3s;
+constexpr int kRoundTripsInDial = 2;
+// A handshake and an echo. The guard may have to dial the vanguard.
+constexpr int kRoundTripsToFirstAnswer = 2 + kRoundTripsInDial;
 // For TCP's slow start, and for a busy processor.
 constexpr int kRoundTripsInBurst = 5;
 constexpr Duration kSlack = 150ms;
@@ -15,13 +16,24 @@ constexpr int kGrowth = 8;
 
 }  // namespace
 
-PinTrial::PinTrial(Scheduler& scheduler, std::shared_ptr<Trunk> trunk, Demands demands,
-                   std::function<void(bool)> done)
-    : timer_(scheduler),
-      trunk_(std::move(trunk)),
-      demands_(std::move(demands)),
-      done_(std::move(done)) {
-  finish_after(kFirstAnswer, false);
+// As a surge begins, every client's guard is late and none rations yet. A slow dial shows that for
+// a third of the packets of a whole trial.
+PinTrial::PinTrial(CircuitContext& context, Terms terms, std::function<void(bool)> done)
+    : timer_(context.loop), terms_(std::move(terms)), done_(std::move(done)) {
+  if (context.links.quickest(terms_.guard.id)) {
+    await_trunk();
+    return;
+  }
+  finish_after(kRoundTripsInDial * terms_.longest_trip, false);
+  context.links.probe(terms_.guard, lifetime_.guard([this](bool alive) {
+    alive ? await_trunk() : finish_after(0s, false);
+  }));
+}
+
+void PinTrial::await_trunk() {
+  finish_after(kRoundTripsToFirstAnswer * terms_.longest_trip, false);
+  trunk_ = terms_.trunk();
+  if (!trunk_) return finish_after(0s, false);
   if (trunk_->ready()) {
     send(1);
   } else {
@@ -38,11 +50,11 @@ void PinTrial::send(int echoes) {
 void PinTrial::hear(int echoes, Duration taken) {
   if (trunk_->rations()) return finish_after(0s, false);
   if (echoes == 1) {
-    if (!demands_.is_prompt(taken)) return finish_after(0s, false);
+    if (taken > terms_.longest_trip || !terms_.is_prompt(taken)) return finish_after(0s, false);
     window_ = kRoundTripsInBurst * taken + kSlack;
   }
-  if (echoes >= demands_.rate * in_seconds(taken)) return finish_after(0s, true);
-  const auto enough = static_cast<int>(std::ceil(demands_.rate * in_seconds(window_)));
+  if (echoes >= terms_.rate * in_seconds(taken)) return finish_after(0s, true);
+  const auto enough = static_cast<int>(std::ceil(terms_.rate * in_seconds(window_)));
   echoes < enough ? send(std::min(kGrowth * echoes, enough)) : finish_after(0s, false);
 }
 
