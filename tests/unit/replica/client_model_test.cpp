@@ -139,7 +139,11 @@ class Sequence {
   void restart(Machine& machine, bool fails) {
     const ClientKeys meant = machine.setting;
     if (fails) machine.setting = {key_of(kNamed + dice_.below(kClients - kNamed))};
+    const Path record = decisions_file(machine.state.path(), "s");
+    const auto before = read_file(record);
     auto next = start(machine, true);
+    if (read_file(record) != before || next->store->record()->is_stored())
+      wrong_ = "a replacement stores or confirms before it has taken the host's place";
     machine.setting = meant;
     Membership& old = *machine.process->membership;
     old.take(next->membership->knock_for(old.self()));
