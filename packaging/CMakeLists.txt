@@ -42,9 +42,9 @@ system_unit(bridge bridge "ExecReload=lanternhouse reload --state /var/lib/lante
             CAP_NET_BIND_SERVICE)
 system_unit(client client "" "")
 system_unit(authority authority "" CAP_NET_BIND_SERVICE)
-# To restart, the host starts its own successor, and names that as the unit's main process.
-system_unit(host serve
-            "ExecReload=lanternhouse reload --or-restart --state /var/lib/lanternhouse/host" "")
+# To restart, the host starts its own successor, which names itself as the unit's main process.
+system_unit(host serve "NotifyAccess=all
+ExecReload=lanternhouse reload --or-restart --state /var/lib/lanternhouse/host" "")
 install(FILES systemd/lanternhouse-client.service DESTINATION lib/systemd/user)
 install(FILES systemd/lanternhouse-run@.service DESTINATION lib/systemd/system)
 install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME lanternhouse.conf)

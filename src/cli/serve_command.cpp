@@ -241,8 +241,11 @@ int serve(const Arguments& arguments) try {
   };
   daemon.drain = [&](bool hurried, const Task& stop) {
     tenure.stop_replacing();
-    node.drain_host(hurried ? 0s : given.drain, stop);
+    node.drain_host(hurried ? 0s : given.drain, [&, hurried, stop] {
+      daemon.leads_unit() && !hurried ? tenure.predecessors().await_end(stop) : stop();
+    });
   };
+  daemon.longest_drain = [&] { return given.drain; };
   answer_network_status(daemon.control(), host.origin());
   answer_sleep(daemon, node, [&tenure](const std::string& command) {
     tenure.predecessors().tell({{"command", command}});

@@ -28,6 +28,8 @@ namespace {
 constexpr Duration kTrimGap = 20s;
 constexpr Duration kAnnounceEvery = 500ms;
 constexpr Duration kLookEvery = 5s;
+// For its goodbyes, and its last writes.
+constexpr Duration kStopAfterDrain = 30s;
 
 // No file is named, since a client's may be named after services.
 void warn_of_open_keys(const Path& state) {
@@ -80,6 +82,8 @@ void Daemon::take_place() {
 
 void Daemon::take_over() {
   control_.take_over(control_socket(state_.path()));
+  // The other says so too, for a unit that heeds only its main process. But it may be frozen.
+  manager_.tell(fmt::format("MAINPID={}", getpid()));
   in_place_ = true;
 }
 
@@ -241,7 +245,12 @@ void Daemon::announce_changes(const Json& now) {
 }
 
 void Daemon::stop() {
-  if (in_place_) manager_.tell("STOPPING=1");
+  if (in_place_ && longest_drain) {
+    const Duration needed = longest_drain() + kStopAfterDrain;
+    manager_.tell(fmt::format("STOPPING=1\nEXTEND_TIMEOUT_USEC={}", needed / 1us));
+  } else if (in_place_) {
+    manager_.tell("STOPPING=1");
+  }
   if (!drain || is_asleep() || ++stop_signals_ > 2) return loop_.stop();
   stop_signals_ == 1 ? begin_draining() : drain(true, [this] { loop_.stop(); });
 }

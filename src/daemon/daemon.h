@@ -44,6 +44,8 @@ class Daemon {
   void give_way_to(int pid);
   // Drains as on SIGTERM, and then `run` throws Error.
   void give_up(std::string why);
+  // A service manager kills the rest of the unit as soon as this process ends.
+  bool leads_unit() const { return in_place_ && ServiceManager::is_present(); }
   bool is_stopping() const { return draining_; }
   void answer_reload(const Reply& reply) const;
 
@@ -82,6 +84,8 @@ class Daemon {
   // If set, SIGTERM or SIGINT calls this in place of stopping, and it calls `stop` within a bounded
   // time. At a second signal it is `hurried`, and only says its goodbyes. A third stops at once.
   std::function<void(bool hurried, Task stop)> drain;
+  // If set, the service manager is asked to wait that long for a stop.
+  std::function<Duration()> longest_drain;
 
  private:
   void stop();

@@ -115,7 +115,13 @@ void Predecessors::review_debt() {
   host_.loop_commons()->owes_news = owes;
 }
 
+void Predecessors::await_end(Task done) {
+  on_none_left_ = std::move(done);
+  ask();
+}
+
 void Predecessors::ask() {
+  if (processes_.empty() && on_none_left_) std::exchange(on_none_left_, nullptr)();
   review_debt();
   if (!processes_.empty()) next_question_.start(kOccupiedGap, [this] { ask(); });
   for (Contact& process : processes_) {

@@ -29,6 +29,8 @@ class Predecessors {
   void take_place();
   // Its successor tells them itself, and what ends a service here may leave it standing there.
   void give_place() { replaced_ = true; }
+  // Calls `done` once none is left, which may be at once.
+  void await_end(Task done);
   // It waits for `take_place`.
   void tell(const Json& news);
 
@@ -54,6 +56,7 @@ class Predecessors {
   std::list<Contact> processes_;
   bool in_place_ = false;
   bool replaced_ = false;
+  Task on_none_left_;
   Timer next_question_{loop_};
   Lifetime lifetime_;
 };

@@ -38,6 +38,8 @@ ServiceManager::~ServiceManager() {
   }
 }
 
+bool ServiceManager::is_present() { return secure_getenv("NOTIFY_SOCKET") != nullptr; }
+
 void ServiceManager::tell(std::string news) {
   unsent_.push_back(std::move(news));
   send_unsent();

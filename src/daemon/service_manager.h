@@ -17,6 +17,7 @@ class ServiceManager {
   // Waits up to 30 s to send what is left.
   ~ServiceManager();
 
+  static bool is_present();
   void tell(std::string news);
 
  private:

@@ -2,6 +2,7 @@
 
 import json
 import os
+import select
 import shutil
 import signal
 import socket
@@ -313,7 +314,8 @@ class Unit:
         lab.callback(self.stop)
 
     def expect_restart(self, answer):
-        assert self.manager.recv(100) == b"MAINPID=%d" % answer["pid"]
+        for _sender in ("new", "old"):
+            assert self.manager.recv(100) == b"MAINPID=%d" % answer["pid"]
         assert self.manager.recv(100) == b"READY=1"
         self.pid = answer["pid"]
         assert self.first.status()["pid"] == self.pid
@@ -322,7 +324,7 @@ class Unit:
         if self.pid != self.first.pid:
             with suppress(ProcessLookupError):
                 os.kill(self.pid, signal.SIGTERM)
-            assert self.manager.recv(100) == b"STOPPING=1"
+            assert self.manager.recv(100).startswith(b"STOPPING=1\n")
             eventually(lambda: not (self.first.state / "control.sock").exists())
 
 
@@ -471,6 +473,22 @@ def test_a_restart_that_fails_or_never_begins_says_why(lab, network):
     unit.expect_restart(unit.first.ask("restart"))
 
 
+def test_a_service_manager_waits_for_a_long_drain_and_for_a_replaced_process(lab, network, client):
+    unit = Unit(lab, network, "--drain", "10m")
+    unit.config.write_text(f'port = "7={lab.backend(echo).target}"\n')
+    unit.first.ask("reload")
+    with client.connect(unit.first.address, 7) as stream:
+        assert echoes(stream)
+        unit.expect_restart(unit.first.ask("restart"))
+        successor = lab.enter_context(open(os.pidfd_open(unit.pid)))
+        os.kill(unit.pid, signal.SIGTERM)
+        unit.pid = unit.first.pid
+        assert unit.manager.recv(100) == b"STOPPING=1\nEXTEND_TIMEOUT_USEC=630000000"
+        # Its end would have systemd kill the first, which has the stream.
+        assert not select.select([successor], [], [], 7)[0] and echoes(stream)
+    assert unit.first.wait() == 0 and select.select([successor], [], [], PATIENCE)[0]
+
+
 def test_a_service_manager_whose_queue_was_full_still_learns_of_the_new_process(lab, network):
     unit, queued = Unit(lab, network), 0
     with suppress(BlockingIOError):
@@ -479,5 +497,5 @@ def test_a_service_manager_whose_queue_was_full_still_learns_of_the_new_process(
                 other.sendto(b"other", socket.MSG_DONTWAIT, unit.manager.getsockname())
             queued += 1
     unit.pid = unit.first.ask("restart")["pid"]
-    news = {unit.manager.recv(100) for _ in range(queued + 2)}
+    news = {unit.manager.recv(100) for _ in range(queued + 3)}
     assert news == {b"other", b"MAINPID=%d" % unit.pid, b"READY=1"}

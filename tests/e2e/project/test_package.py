@@ -136,6 +136,7 @@ def test_each_units_command_signals_readiness_and_keeps_to_its_filter(unpacked, 
     pids["host"] = int(manager.recv(100).removeprefix(b"MAINPID="))
     successor = lab.enter_context(open(os.pidfd_open(pids["host"])))
     lab.callback(end_if_running, successor)
+    assert manager.recv(100) == b"MAINPID=%d" % pids["host"]
     assert manager.recv(100) == b"READY=1"
     assert tracers[ROLES.index("host")].wait(PATIENCE) == 0
     assert lab.client(network).get(eventually(address)) == b"hello"
@@ -143,7 +144,7 @@ def test_each_units_command_signals_readiness_and_keeps_to_its_filter(unpacked, 
     allowed = calls_in("@system-service") - calls_in("@privileged")
     for role, daemon in zip(ROLES, tracers):
         os.kill(pids[role], signal.SIGTERM)
-        assert manager.recv(100) == b"STOPPING=1" and daemon.wait(PATIENCE) == 0
+        assert manager.recv(100).split()[0] == b"STOPPING=1" and daemon.wait(PATIENCE) == 0
         trace = (tmp_path / role).read_text()
         calls = set(re.findall(r"^\d+ +(\w+)\(", trace, re.M))
         assert "sendto" in calls and calls <= allowed
@@ -167,6 +168,11 @@ def test_systemd_finds_the_units_sound_and_hardened(unpacked, tmp_path):
 def test_systemd_leaves_it_to_run_to_signal_its_server(unpacked):
     unit = unpacked / "lib/systemd/system/lanternhouse-run@.service"
     assert setting(unit, "KillMode") == ["mixed"]
+
+
+def test_systemd_spares_a_hosts_transport_and_heeds_its_successor(unpacked):
+    unit = unpacked / "lib/systemd/system/lanternhouse-host.service"
+    assert setting(unit, "KillMode") == ["mixed"] and setting(unit, "NotifyAccess") == ["all"]
 
 
 @needs_root
