@@ -70,6 +70,8 @@ void Lender::lend(const Json& request, const Reply& reply) {
   control_file_ = control_file_in(daemon_.lock());
   log::info("process {} is starting in this host's place", *borrower_);
   refuse_changes(fmt::format("process {} is starting in this host's place", *borrower_));
+  // While the authorities are down, the other has no better time than the one that is stored.
+  host_.origin().roster().write_soon();
   // What it has begun to write is on the disk before the other reads it.
   daemon_.loop().on_disk_thread([] {}, loan_.guard([this, reply] {
     reply.enclose(daemon_.lock());

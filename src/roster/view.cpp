@@ -332,11 +332,12 @@ void RosterView::write_soon() {
 
 // A new ring is kept at once. A directory that came back without it could neither serve what it
 // had acknowledged there nor help others catch up, until it had heard from an authority.
-// So is the time when a period expires, or a crash would bring that period back.
+// So is the time when a period ends or expires, or a crash would bring that period back.
 // So are a fork, a recovery and a motion, or a restart would undo them.
 // Seats catch up only with those that agree on the arc's holders, and that they can find.
 RosterView::Milestones RosterView::milestones() const {
   Milestones all{newest_ring(*roster_), oldest_by_estimate(), epoch_of(chain_->rank()), forked()};
+  all.period = roster_->calendar().period_at(now());
   const auto& carried = roster_->state().carried;
   if (!carried.empty()) all.last_motion = carried.back().height;
   if (stores_seats_) all.seats = seats_and_addresses(*roster_);

@@ -117,6 +117,8 @@ class RosterView {
   [[nodiscard]] bool store();
   // From now on it is also stored whenever a seat changes hands or a directory moves.
   void store_with_seats() { stores_seats_ = true; }
+  // Stores the roster and the time, even if the roster is unchanged.
+  void write_soon();
   // As `store`, without waiting. It shows in `stored_rank` before any later write has ended.
   void store_soon() {
     if (chain_->rank() != stored_rank_) write_soon();
@@ -135,13 +137,13 @@ class RosterView {
     bool forked = false;
     Height last_motion = 0;
     Bytes seats;
+    Period period{};
     bool operator==(const Milestones&) const = default;
   };
 
   void restore();
   Bytes stored_form() const;
   bool write_now();
-  void write_soon();
   Milestones milestones() const;
   void announce();
   void tick();

@@ -1,6 +1,5 @@
 // A lone host whose process ends, and the one that starts in its folder.
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <ranges>
@@ -115,10 +114,9 @@ bool settles_after_a_rollover(std::uint64_t seed) {
   return false;
 }
 
-// A known issue: the promise is expected to fail.
-TEST(LoneHost, WithoutAuthoritiesANewProcessCanBeTooSlowToReplaceIt) {
-  const bool in_time = std::ranges::all_of(std::views::iota(1U, 25U), settles_after_a_rollover);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(in_time), "in_time");
+TEST(LoneHost, WithoutAuthoritiesANewProcessIsInTimeToReplaceIt) {
+  for (std::uint64_t seed = 1; seed <= setting("LH_SCHEDULES", 24); ++seed)
+    EXPECT_TRUE(settles_after_a_rollover(seed)) << seed;
 }
 
 }  // namespace

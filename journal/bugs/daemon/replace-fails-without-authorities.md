@@ -1,4 +1,4 @@
-# With the authorities down and relays frozen, a replacement near a rollover fails (open)
+# With the authorities down and relays frozen, a replacement near a rollover failed
 
 **Found by** a model tester. 0.4.0 has it too.
 
@@ -6,11 +6,14 @@
 The old process went on, but in three of the four rounds with a failure, 2 to 4 of about 170 visits got `timeout`.
 None failed of 24 with the authorities up, of 16 with no frozen relay, or of 16 in the middle of a period of 120 s. So it should be rare at 4 hours.
 
-**Cause.** Not established. The tester's guess: where nothing can be acknowledged, a silent seat makes each first try hold its turn for the full 5 s. A service is findable only after that try and the last period's, and each new revision begins again.
-That cannot be all. In one simulated run the new process began no first try for 15 s of a stall of 45 s.
+**Cause.** The new process took its network time from the disk, where it was last stored as a period expired. With no authority to correct it, it was up to a period behind, and so took the last period for the present one.
+Its seats refused that period's descriptor once it had expired, so the service was not findable until the process's own time had passed the rollover. A trace of every Put showed that at once: the next period's descriptor had landed within 0.4 s.
+The frozen relays only made the start slow enough to pass the expiry.
 
-**Fix.** None was tried, since it was found too late for a change to publishing to be tested.
+**Wrong guess.** That a silent seat makes each first try hold its turn for 5 s where nothing can be acknowledged. Ending such a try once a write quorum's worth of seats hold the descriptor left 13 of the first 20 seeds stalled.
 
-**Test.** Expected to fail: `LoneHost.WithoutAuthoritiesANewProcessCanBeTooSlowToReplaceIt`. The relays freeze at a rollover, and the new process starts 12 s later. In 15 seeds of 24, none of its four services is settled within 30 s.
-Of 96 runs spread over a period, 7 stalled for over 30 s, all at that moment. With the authorities up or no relay frozen, none stalled for over 1.5 s.
-The simulation kills the old process, so it shows neither a real replacement nor the lost visits.
+**Fix.** The time is also stored as each period ends, and a host stores it before it lends its folder.
+
+**Left.** A host that is off across a rollover, with the authorities down, still goes by the period in which it stopped. It publishes for the wall clock's period too, so it is found, but says that it is not published.
+
+**Test.** `LoneHost.WithoutAuthoritiesANewProcessIsInTimeToReplaceIt`. Before, 15 seeds of 24 stalled for over 30 s, and now none of 48. It kills the old process, so it does not cover the store before a loan.
