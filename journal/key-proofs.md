@@ -49,6 +49,18 @@ That test has a hole: the thief can give its instance the id of the owner's. A v
 
 A host that drains alone still publishes, for visitors of 0.4.1 and for the time before the start.
 
+## On real processes
+
+With periods of 60 s, the stream to a private host that had given way was still open after 200 s. With periods of 40 s, in one run of 230 s on a network where `steady` had started:
+
+| Host, of either release | Visitor of 0.5.0 | Visitor of 0.4.1 |
+|---|---|---|
+| Serves, or drains alone | Open | Open |
+| Its keys have run out | Reset at 83 s (0.5.0) and 102 s (0.4.1) | Reset at 65 s and 83 s |
+
+**A fault of the first version.** If the present period has no descriptor, a lookup falls back on the last one. That listed the instance, and so took the watch back to a key that it had left.
+A host proves each key once, so the stream was then cut. `LongDrain.KeepsItsStreamsThoughItCannotPublish` found it.
+
 ## What it did not gain
 
-It was to leave less code, and it leaves more, since the proof came and the list stayed. The watch and the session no longer hold whole descriptors: the watch has one key, and the session its own instance's entry.
+It was to leave less code, and it leaves more, since the proof came and the list stayed: about 440 lines, with its wiring, where the watch had 225. The watch and the session no longer hold whole descriptors: the watch has one key, and the session its own instance's entry.

@@ -54,6 +54,10 @@ void KeyWatch::take_proof(const std::optional<HostKey>& proven) {
   if (!port_) begin();
 }
 
+bool KeyWatch::confirmed() const {
+  return !superseded_ && scheduler_.now() - kLife < confirmed_at_;
+}
+
 void KeyWatch::wake() {
   if (!key_ || superseded_ || port_) return;
   if (!confirmed()) return begin();

@@ -56,7 +56,7 @@ class KeyWatch {
   void wake();
 
   // Whether a new connection's bytes may go to the host.
-  bool confirmed() const { return !superseded_ && scheduler_.now() - kLife < confirmed_at_; }
+  bool confirmed() const;
   // The same for whichever host that descriptor leads to. A ride may have none yet.
   bool confirms(const std::optional<Fetched>& descriptor) const {
     return confirmed() && descriptor && key_->signer == descriptor->signer;

@@ -303,7 +303,8 @@ TEST_P(KeysThatStandInShortPeriods, AStreamOutlastsRollovers) {
   EXPECT_EQ(at_client.open, 1);
 }
 
-TEST_P(KeysThatStandInShortPeriods, AStreamOutlastsTheClientKeyThatOpenedIt) {
+// With no proof, the visitor must be able to read the list.
+TEST_P(BeforeProofsStart, AStreamOutlastsTheClientKeyThatOpenedIt) {
   brings_key = false;
   client.process->defer(
       [this] { store_client_key(kState, identity->public_key(), client_key->secret()); });
@@ -345,7 +346,7 @@ INSTANTIATE_TEST_SUITE_P(EveryWay, StolenKeysInShortPeriods, every_way());
 INSTANTIATE_TEST_SUITE_P(EveryWay, LongDrain, every_way());
 INSTANTIATE_TEST_SUITE_P(EveryWay, KeysThatRunOut, every_way());
 INSTANTIATE_TEST_SUITE_P(EveryWay, OwnKeys, every_way());
-INSTANTIATE_TEST_SUITE_P(OneWay, BeforeProofsStart, testing::Values(Way::kPlain));
+INSTANTIATE_TEST_SUITE_P(OneWay, BeforeProofsStart, testing::Values(Way::kPrivate));
 INSTANTIATE_TEST_SUITE_P(OneWay, KeysThatStand, testing::Values(Way::kPlain));
 INSTANTIATE_TEST_SUITE_P(OneWay, KeysThatStandInShortPeriods, testing::Values(Way::kPrivate));
 

@@ -10,5 +10,6 @@
 The client hears the same in both, and the only process that knows has ended. So to serve the first is to repeat the second, and no request may arrive twice.
 A stopping host could wait longer, but `--drain` bounds that, and a path can stay broken past any bound. A replaced process could pass its count of each session's streams to its successor.
 That would need a new question on the wire, and would not help a stop. It was not built.
+The sealed refusal that now frees [early data](../replica/early-visit-fails-in-restart.md) does not help, since here no message reaches the host before it ends.
 
 **Test.** `Instances.TheLossOfASessionsOwnIsOfflineOnlyIfNoOtherIsListed`. Expected to fail: `test_winding_down.py::test_an_early_request_on_a_broken_path_outlives_its_hosts_stop`.

@@ -17,8 +17,9 @@ A model tester found that streams then outlasted pauses of 22 to 38 s. It was un
 Its points tell a pause from an exit: they call a paused host silent, and one that has exited withdrawn. So the later run ends the session only if no point has the old one's circuit, 7 s into a visit.
 A point closes the circuit of a host that has been silent for 30 s, so once a visit has timed out on silence, only the session's own 45 s end it.
 
-With a pause of 15 s, 0.4.1 reset 4 streams of 4, and this none. It waits for no voted start, since it only ends a loss.
+With pauses of 15 and 40 s, 0.4.1 reset 4 streams of 4, and this none. It waits for no voted start, since it only ends a loss.
 
-**Cost.** If a draining process is killed, its streams are reset after 7 s or more, and not at once. If its machine vanishes, that can take the whole 45 s.
+**Cost.** If a draining process is killed, its streams were reset after 15 s, against 12 s, in one run of each. If its machine vanishes, that can take the whole 45 s.
+Four downloads that outlasted `--drain` were reset at once by both, so that run did not show the lost close.
 
 **Tests.** `test_replaced_process.py::test_a_process_that_drains_keeps_its_streams_through_a_pause`, `Instances.ALaterRunEndsAResumeWithOneThatDrainsOnlyOnceItsCircuitsStayClosed`.

@@ -14,6 +14,8 @@ The [patch](early-visit-fails-in-restart.patch) applies to 7d303823. Why it fall
 **Fix.** The old run frees the visitor, and needs no new message for it. Early data is sealed to the first hello, and a host takes a hello once. So a sealed refusal of that hello, before any join, proves that the request was not read.
 A host that stood by already gave one. One that is leaving now does too, where it used to leave the answer to its point, which can lie. The visit then starts its attempts over, since other instances have refused the hellos that followed.
 
+The test failed 2 runs of 2 with 0.4.1, and none of 20 now. Through six restarts on links of 80 ms, 1 visit of 702 failed with 0.4.1, and none of 703 now, or of 701 that rode. No request arrived twice.
+
 To take the key back some seconds earlier would slow every restart, and would not help a take-over, which comes unannounced.
 
 **Left.** Both ends need 0.5.0 and the start of `steady`. A [ride](../../ride.md) is not freed, since a seat can forge the refusal of a blind hello. But by reading, a ride sends no early data: its one seat does not second the descriptor in time.
