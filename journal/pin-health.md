@@ -1,0 +1,87 @@
+# One view of each pin's health
+
+All figures are simulated. Nothing here was measured on real processes. "Before" is 2cc9557f (0.4.1).
+
+## The problem
+
+On 609 real machines, 0.4.1 served every one of 600,000 visits while all machines were well. While one machine with five pinnable relays was starved, 0.33% failed, for minutes.
+That is over twenty times what 18 dead machines cost. In simulation, slow guards caused 97% of such failures: a client had no rule for one, and a busy host stayed on its own.
+
+## The earlier trials
+
+[slow_trials.patch](slow_trials.patch) and [silent_trials.patch](silent_trials.patch) apply to 2cc9557f. They are throwaway code, switched by the environment, and were never run together.
+
+| Failed; p99, s | Before | A score for lateness | With the relay's own word too |
+|---|---|---|---|
+| `slow-machine` | 3.6%; ∞ | 0; 2.3 | 0.01%; 2.0 |
+| `slow-relays` | 1.9%; ∞ | 0; 2.5 | 0; 1.6 |
+| `lossy-relays` | 0; 1.9 | 0; 1.7 | 0; 1.4 |
+| `surge-small`, served a second | 89.5 | 83.4 | 81.9 |
+
+Alone, on `slow-machine`, the client's second guard left 1.7% failing, the host's 0.8%, and avoiding vanguards 1.9%.
+
+| Tried there | Result |
+|---|---|
+| Whichever guard answers sooner | A visitor's load moved the host in 15 runs of 20 |
+| The score alone | In 1 of 20, with a host short of CPU |
+| Dialling a host's second guard at need | A visitor could cause the dial in 12 of 20 |
+| The relay's own word | A flood moved the host in 4 of 4, so it is not shipped |
+| Late signals from hops and points, with a standby after 0.8 s | With 3% silent, the p99 at the fault fell from 5.1 s to 3.1. With 10%, from 13.0 to 5.5 |
+| A standby after 0.42 s of silence | 719 guards were left in `surge-small` |
+
+## What was built
+
+`PinHealth` judges, `PinChoice` decides where work goes, and `Failover` gathers the evidence, with `PinLoad` and `PinTrial`. [The protocol](../docs/protocol/circuit.md#a-late-pin) has the rules.
+One procedure serves guards and vanguards, at hosts and clients. `GuardWatch` and `VanguardWatch` now only probe for silence.
+
+| Whole run: failed; p99, s | Before, seeds 1 to 6 | Seeds 4 to 6 | Seeds 7 to 10 |
+|---|---|---|---|
+| `slow-machine` | 0.02 to 8.9%; 7 to ∞ | 0 to 0.01%; 1.7 to 3.5 | 0 to 0.09%; 2.8 to 4.3 |
+| `slow-relays` | 1.1 to 2.8%; ∞ | 0; 2.3 to 4.4 | 0; 2.6 to 4.3 |
+| `lossy-relays` | 0; 1.6 to 1.9 | 0; 1.6 to 1.8 | 0; 1.5 to 1.6 (three seeds) |
+| `silent3-light`, p99 of the worst slice | 0; 4.3 to 5.4 | 0; 2.6 to 3.6 | 0; 4.0 to 6.6 (three) |
+| `silent10-light`, likewise | 0 to 0.11%; 6.3 to 9.0 | 0 to 0.04%; 4.6 to 5.6 | 0 to 0.02%; 5.4 and 6.4 (two) |
+
+Only seeds 1 and 2 were tuned on. Seeds 4 to 6 ran before the dial was judged first. Seeds 7 to 10 ran after, and with the rules that make upkeep yield. Seed 4 of `slow-machine` hits a host's guard, and went from 8.9% to 0.
+
+| Elsewhere | Before | After |
+|---|---|---|
+| `calm`, packets a visit | 347, 328, 343 | 354, 334, 348 |
+| `cut-small`, p99, s | 3.5, 4.4, 4.3 | 2.4, 2.7, 2.6 |
+| `collapse-small`, served | 1,638, 1,928, 1,812 | 1,708, 1,895, 1,645 |
+| `surge-small`, served a second, seeds 1, 4, 5, 6 | 91.2, 73.5, 90.6, 89.3 | **86.8, 76.2, 85.3, 84.3** |
+
+So the failures are cured, the tail is not, and a surge costs about 5%. The large `cut-*` and `surge*` scenarios were not run.
+
+## Steps, and what failed
+
+| Step | Result |
+|---|---|
+| An echo to the vanguard as each visit begins | `surge-small` fell to 70, with 3,300 trials of vanguards whose guards were what was late |
+| Waiting for the guard's echo before such a trial | 83 and 76, on seeds 1 and 2 |
+| Sending that echo only after a prompt guard's | 86 and 83. With no rule for lateness at all, 89 and 86 |
+| A client's limit of 400 ms, to spare the surge | 84 and 73, and the p99 of `slow-relays` rose from 2.3 to 5 |
+| No trial for 750 ms | No gain. Guards take seconds to begin rationing, and a thousand clients dial meanwhile |
+| Judging the dial before sending anything | Seed 4 of `surge-small` went from 51 to 76, and seed 6 from 79 to 84. Upkeep began to yield between those runs |
+| A client's wait for an owed echo: 450 ms and not 700 | With pulses as below, half as many visits were slow for their client's guard in `silent10-light`. `surge-small` was the same |
+| Every vanguard pulsing | Slow visits at a host's vanguard fell from 13 to 3 in two runs, for 2% more packets. Not kept |
+| Loss of 0.5% on every line (`lossy`) | One client moved its guard in 600 visits, and the p99 stayed at 1.5 s |
+
+## An origin's own load
+
+`own_load_test.cpp` has six loads on a host and five on a client. On 20 seeds each, none moved a guard or a vanguard or caused a dial. That was before the dial was judged first; since then two seeds each have run.
+
+- A quarter of the weight and a trial at twice the load were not enough. With relays that weigh seven times what they carry, a flood moved the host on seed 2: the stalled link carried 116 cells a second, and the second guard returned twice that.
+  So the load must also be *usual*: under twice what was carried while the pins were prompt.
+- **Left open:** a load that grows slowly becomes usual. It can then move a host from a guard that carries under a quarter of its weight. That was not tried.
+- For a host that is short of CPU, four times its own delay in running is taken off each lateness.
+- A host's idle second link backs off in a loss on its own line, as a dial does, and was blamed in 2 runs of 7. `StallCheck` now looks at the other links for it.
+- The queue that an echo states is left out, since a guard that holds a heavy link's forks reports the origin's own doing there.
+
+Delaying a guard by 60 ms for 2 s now moves its hosts, where 0.4.1 needed 0.5 s and under 100 cells a second. By the thresholds, timing a session through that delay confirms the guard as cheaply. Neither was measured, nor was what a hostile second guard gains.
+
+## What is left
+
+`positions` in the report shows where the tail is. In the runs with a p99 over 3 s that were looked at, most slow visits met the relay as a middle, a point or a rendezvous point, where no pin's health helps. Late signals are the tried answer.
+
+The mechanism grew, from 1,155 lines to 1,685. `StallCheck` stays because lateness may not move a loaded host, and one whose guard dies must still leave within seconds. `Origin` keeps its heartbeats.
