@@ -9,6 +9,7 @@ DescriptorCheck::DescriptorCheck(const PublicationContext& context, const SavedP
     : context_(context),
       digest_(descriptor_digest(saved.descriptor)),
       patience_(patience),
+      retries_left_(saved.holders.size()),
       timer_(context.scheduler) {
   const Certificate certificate = saved.certificate();
   request_ = {context.rings.ring_for(certificate.period), certificate.blinded};
@@ -50,8 +51,9 @@ void DescriptorCheck::take(const NodeId& seat, const std::optional<Bytes>& bytes
   } else if (holding != nullptr ? holding->standing.sure || holding->digest != Digest{}
                                 : reply && std::holds_alternative<wire::Shown>(*reply)) {
     return finish(false);
-  } else if (!reply && !context_.gate.is_calm()) {
+  } else if (!reply && !context_.gate.is_calm() && retries_left_ > 0) {
     // To start afresh would take many more circuits, in a network that has none to spare.
+    --retries_left_;
     unasked_.insert(unasked_.begin(), asked);
   }
   step(0);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <list>
+#include <map>
 
 #include "directory/publication.h"
 
@@ -17,7 +17,7 @@ class DescriptorCheck {
   DescriptorCheck(const PublicationContext& context, const SavedPublication& saved,
                   Duration patience);
 
-  // Once. False if a seat shows another or none, or too few answer though the network is calm.
+  // Once. False if a seat shows another or none, or too few answer.
   Callback<bool> on_done;
 
  private:
@@ -29,6 +29,7 @@ class DescriptorCheck {
   const PublicationContext& context_;
   const Digest digest_;
   const Duration patience_;
+  std::size_t retries_left_;
   wire::AuditDescriptor request_;
   Seating seating_;
   // The next is at the back.

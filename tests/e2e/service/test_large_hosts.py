@@ -35,3 +35,19 @@ def test_many_new_keys_are_made_without_listing_their_folder_for_each(lab, netwo
     assert addresses == {note.read_text().strip() for note in (host.state / "addresses").iterdir()}
     assert len(addresses) == 100
     assert 0 < trace.read_text().count("/keys>") < 10
+
+
+@pytest.mark.parametrize("end", ["kill", "stop"])
+def test_a_restarted_host_keeps_its_points_and_publishes_nothing(lab, network, client, end):
+    host = lab.host(network, {80: lab.backend(echo)})
+    address = host.address
+    eventually((host.state / "points/default").exists)
+    (before,) = host.status()["services"]
+    getattr(host, end)()
+    host.start()
+    assert host.address == address
+    (after,) = host.status()["services"]
+    assert (after["instance"], after["revision"]) == (before["instance"], before["revision"])
+    with client.connect(address) as stream:
+        stream.sendall(b"ping")
+        assert read_exactly(stream, 4) == b"ping"
