@@ -160,7 +160,9 @@ void Publisher::plan(Period period, Volume& volume, bool in_use) {
   const RosterView& view = context_.rings.view();
   const WallTime latest = view.time_confirmed() ? view.now() : std::max(view.now(), view.wall());
   const Duration window = last_moment(period) - latest;
-  if (window <= 0s || in_use) return queue(period, volume);
+  // A service or a ring that comes this late is one of few, and has no time to spare.
+  const bool is_late = !volume.moment && latest >= context_.rings.calendar().publishing_deadline(period);
+  if (window <= 0s || in_use || is_late) return queue(period, volume);
   const Time now = context_.scheduler.now();
   if (volume.moment && *volume.moment <= now + window) return;
   volume.moment = now + context_.random.between(0s, window);

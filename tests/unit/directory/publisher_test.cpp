@@ -308,6 +308,12 @@ TEST(Publisher, InALongPeriodUsesMostOfTheAllowanceToo) {
   EXPECT_THAT(by_third, testing::Each(testing::Gt(10)));
 }
 
+TEST(Publisher, StartingWithinAnAllowanceOfTheRolloverPublishesBothAtOnce) {
+  Scene scene({.into_period = 4h - 29min});
+  scene.published();
+  EXPECT_EQ(scene.publisher()->acknowledgements().size(), 2U);
+}
+
 TEST(Publisher, ARevisionAskedForAcrossARolloverIsNotAnotherHostsOldOne) {
   Scene scene({.period = 60s, .into_period = 27s});
   scene.rivals_suffice = true;
