@@ -25,6 +25,8 @@ constexpr double kMostRate = 500;
 // What each second multiplies the rate by.
 constexpr double kCut = 0.25;
 constexpr double kGrowth = 1.15;
+// Above the first rate no queue has lately been seen, and a large host is waiting to start.
+constexpr double kQuickGrowth = 1.6;
 // So many seconds of the rate are saved up, but no more than a host with twenty services needs.
 constexpr double kBurstSeconds = 2.5;
 constexpr double kMostTokens = 64;
@@ -91,8 +93,9 @@ void UpkeepGate::refill() {
   const double seconds = in_seconds(now - std::exchange(refilled_, now));
   // A queue is known only of the present, and after a long rest the network is presumed calm.
   const double queued = has_queue() ? std::min(seconds, in_seconds(kLongestStep)) : 0;
+  const double growth = rate_ < kFirstRate ? kGrowth : kQuickGrowth;
   // Only a rate that is in use has been shown to fit.
-  rate_ = std::min(rate_ * std::pow(kGrowth, seconds - queued),
+  rate_ = std::min(rate_ * std::pow(growth, seconds - queued),
                    waiting_.empty() ? kFirstRate : kMostRate);
   rate_ = std::max(rate_ * std::pow(kCut, queued), kLeastRate);
   tokens_ =
