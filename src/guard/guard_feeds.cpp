@@ -73,9 +73,17 @@ void GuardFeeds::note_found(RosterSearch::Source source) {
   end_rejoin(source);
 }
 
+// A rest at the start counts as silence, or a visit behind the other colour would wait for its end.
+// The search dials every guard before any outsider.
+bool GuardFeeds::is_unheard(Colour colour) {
+  const Follower& follower = follower_of(colour);
+  return follower.failing() ||
+         (!follower.answered() && guards_.resting_until(colour) > scheduler_.now());
+}
+
 void GuardFeeds::search_if_all_fail() {
-  if (!amber_.failing() || !blue_.failing() || !has_guards() || guards_.choice().uses_bridges())
-    return;
+  if (!is_unheard(Colour::kAmber) || !is_unheard(Colour::kBlue)) return;
+  if (!has_guards() || guards_.choice().uses_bridges()) return;
   if (roster_.chain().outdated()) return;
   if (options_.seclusion > 0s && (guard_answered_ || !options_.new_addresses))
     return search_.begin_after_seclusion();
@@ -111,6 +119,7 @@ void GuardFeeds::refresh() {
 }
 
 void GuardFeeds::review() {
+  if (guards_.restarted() && !has_heard()) search_if_all_fail();
   amber_.review();
   blue_.review();
 }

@@ -58,6 +58,7 @@ class GuardFeeds {
   std::vector<Peer> outsiders(std::size_t most) const;
   bool has_guards() const;
   void note_found(RosterSearch::Source source);
+  bool is_unheard(Colour colour);
   void search_if_all_fail();
   void end_rejoin(std::optional<RosterSearch::Source> source);
 
