@@ -21,12 +21,17 @@ At full size 99% were served from 15 s, with no false error or failed fetch, aga
 The third row is worse than 0.4.1 because it also lacks that release's trial dial of 1 s, which the rest replaced. So nothing here measures saved points alone, and either kind of rest is needed to avoid a collapse.
 The last row is within the noise, so the spread stays.
 
-| `restart-packets`, seed 7001, not tuned on | Served | 99% from | False errors | Failed fetches | p99 from 45 s | Under 2 s from |
-|---|---|---|---|---|---|---|
-| 0.4.1 | 80.8% | 125 s | 97 | 2 | Over 1% failed | |
-| Now | 98.1% | 15 s | 0 | 0 | 2.7 s at most | 185 s |
+| `restart-packets`, on seeds that were not tuned on | Seed | 99% from | Served in the slice from 15 s | False errors | Failed fetches |
+|---|---|---|---|---|---|
+| 0.4.1 | 7001; 7002 | 125; 135 s | 2; 1% | 97; 99 | 2; 2 |
+| Now | 7001; 7002; 7003 | 15; 25; 25 s | 99.4; 97; 98% | 0; 0; 0 | 0; 0; 0 |
 
-The p99 stays a little over 2 s, where the goal is 2 s from 45 s. A client that has rested builds no stem before its first visit, and in this scenario most visits are first ones.
+The last two runs ended at 130 s. Seed 7002 also had [a patch that was not kept](spare-stems.patch).
+
+On real processes, on four cores of a busy machine, a host with 2,000 services was killed and started twice. It called all reachable after 9.8 and 10.4 s with 0.4.1, and after 10.4 and 9.9 s now.
+With the gate's first rule of growth that took 19.3 and 19.8 s, so the rate now grows faster while no queue has been seen. So saved points gain nothing in time where the network has room. The first starts took 11.3 s with 0.4.1, and 11.9 and 16.5 s now.
+
+On seed 7001 the p99 is 2.1 to 2.7 s from 45 s until 185 s after the return, where the goal is 2 s. A client that has rested builds no stem before its first visit, and in this scenario most visits are first ones.
 Untried: one stem for each colour when the rest ends, which would cost about a tenth of the packets for two minutes.
 
 The simulation's hosts used to be given their keys, and such a service stores nothing. They now read them from files, as an operator's does. Its clients share a process and store no guards, so they are told that they have restarted.
@@ -35,6 +40,7 @@ The simulation's hosts used to be given their keys, and such a service stores no
 
 **A client that rests says `ready` at once.** To wait for the rest's end would hold up a guide's next step for two minutes, and to dial for the sake of that word would undo the gain. It has guards and a roster under 10 minutes old, which is all that an idle client with no link has.
 The price is that one which restarts with no network says `ready`, and is healthy until its rest ends or it is used. `status` says `resting`.
+A rest counts as silence towards asking outsiders. At first it did not, and a visit behind dead guards waited for the other colour's rest.
 
 **The check is two Audits, and not a lookup.** A host takes a stem for each seat, so its lookup costs five stems, and half of what publishing does. Two of the seats that held the descriptor cost two, and wait at the gate unless a visitor is held.
 That is no quorum. Another host's later descriptor can have missed both, if both were out then and are sure again without having copied it. But a start from nothing has always gone by one hint after 3 s, and a host that was only absent asks one seat.

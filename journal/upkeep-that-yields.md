@@ -13,8 +13,9 @@ Postponing publication only moved the trouble: 69% were served when it fell due.
 
 ## The gate
 
-`UpkeepGate` is a token bucket whose rate falls to a quarter for each second with a queue, and grows by 15% for each without. A gate that is only open or shut would let every host's backlog out at one moment.
-It replaced a point's eight put-offs, a fixed allowance of 25 circuits a second, the turnstiles' lower floor for unhurried jobs, and the stem pool's spare circuits.
+`UpkeepGate` is a token bucket whose rate falls to a quarter for each second with a queue, and grows by 15% for each without, or by 60% above its first rate. A gate that is only open or shut would let every host's backlog out at one moment.
+It replaced a point's eight put-offs, a fixed allowance of 25 circuits a second, the turnstiles' lower floor for unhurried jobs, and a point's wait for a spare stem.
+A courier that nobody waits for still waits for one. [A patch](spare-stems.patch), to 8ce34579, deletes that and the pool's count of them. It did no harm in four runs, and has not been tried in a flood.
 
 *Medium* is `cut-relay-cpu` with 14 machines of each kind, 84 relays, 2,545 services, 5,000 clients and 72 visits a second, for 170 s. These are seed 1, one run each. Two that differ in nothing of weight were 0.9 points apart.
 
@@ -28,14 +29,18 @@ It replaced a point's eight put-offs, a fixed allowance of 25 circuits a second,
 | That, with a window that ends half an allowance before | 96.7% | 99.4% |
 
 On seed 2, run through the rollover to 360 s, the chosen rules served every visit from 30 s after the cut began. So the wider window moves no trouble to the rollover.
-It is 75% wider with these periods of 10 minutes, and 25% with the usual four hours.
+It is 75% wider with these periods of 10 minutes, and 25% with the usual four hours. A service that starts within an allowance of the period still publishes at once.
 
-| `cut-relay-cpu`, seed 7001, not tuned on | Served | Every visit from | False errors |
-|---|---|---|---|
-| 0.4.1 | 72.7% | Never | 3 `not_found`, 2 `busy` |
-| Now | 97.4% | 30 s after the cut began | 33 `not_found`, 2 `busy` |
+| `cut-relay-cpu`, on seeds that were not tuned on | Seed | Served | Worst slice from 30 s after the return | False errors |
+|---|---|---|---|---|
+| 0.4.1 | 7001; 7002; 7003 | 72.7; 72.5; 73.6% | 67; 62; 63% | 5; 0; 0 |
+| Now | 7001; 7003 | 97.4; 96.6% | 100; 93% | 35; 29 |
+| Now, with 0.4.1's warm-up | 7002 | 96.5% | 98% | 1 |
 
-Those `not_found` are of services that had yet to publish when the warm-up ended.
+The goal of 98% is missed. Of those false errors, 33 and 18 are `not_found`, and those that we looked at are from the first seconds, for services that had yet to publish.
+The warm-up has become harder. The simulation's new clients used to pass for restarted ones, and most built no stems in a full network. Now they build them, as real new clients do. The last row undoes that, and also has [this patch](spare-stems.patch).
+
+`surge-small` served 42,409 visits over seven seeds, against 42,875, and fewer on six of them. Hosts do almost no upkeep there, and we found no cause.
 
 ## What failed
 
@@ -53,8 +58,10 @@ Those `not_found` are of services that had yet to publish when the warm-up ended
 
 A fetch used to give a question up after 10 s and hold that against its seat. It now repeats the question on a new stem and keeps the old one. These are the owed fetches that failed in the three small full networks of `test_past_capacity.py`, on seeds 1 to 3.
 
-| | 0.4.1 | Late answers |
-|---|---|---|
-| A restart of every node | 86, 99, 114 | 77, 80, 87 |
-| Silent relays, on two seeds | 11, 3 | 9, 3 |
-| A restart of the relays, on two seeds | 9, 7 | 7, 7 |
+| | 0.4.1 | Late answers | And the gate, saved points and resting clients |
+|---|---|---|---|
+| A restart of every node | 86, 99, 114 | 77, 80, 87 | 0, 7, 7 |
+| Silent relays | 11, 3, 5 | 9, 3, 3 | 0, 6, 6 |
+| A restart of the relays | 9, 7, 11 | 7, 7, 10 | 8, 5, 8 |
+
+The last two networks serve under a tenth of their visits after the fault. We did not trace the fetches that still fail there. Each says `no_quorum` or `timeout`, even if no seat was seen to fail.

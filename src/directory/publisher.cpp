@@ -161,7 +161,8 @@ void Publisher::plan(Period period, Volume& volume, bool in_use) {
   const WallTime latest = view.time_confirmed() ? view.now() : std::max(view.now(), view.wall());
   const Duration window = last_moment(period) - latest;
   // A service or a ring that comes this late is one of few, and has no time to spare.
-  const bool is_late = !volume.moment && latest >= context_.rings.calendar().publishing_deadline(period);
+  const bool is_late =
+      !volume.moment && latest >= context_.rings.calendar().publishing_deadline(period);
   if (window <= 0s || in_use || is_late) return queue(period, volume);
   const Time now = context_.scheduler.now();
   if (volume.moment && *volume.moment <= now + window) return;

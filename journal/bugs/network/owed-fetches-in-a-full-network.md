@@ -33,4 +33,6 @@ The second is better in all six small runs, by a quarter in all. The large runs 
 
 Neither is aimed at the false `timeout` of visits after a restart, which has [its own account](hedges-tip-a-full-network.md#false-timeout-after-a-restart-of-every-node).
 
+**Since then.** A fetch takes late answers, and a restart of every node costs far less. `restart-packets` failed none on three seeds. The small networks [still fail some](../../upkeep-that-yields.md#fetches), though none on the seed of the two tests below.
+
 **Test.** In `test_past_capacity.py`, `test_silent_relays_fail_no_owed_fetch_in_a_full_network` and `test_a_restart_of_every_node_fails_no_owed_fetch` are expected to fail.
