@@ -14,3 +14,5 @@ Such a join is refused as busy if there was a crowd at its point: five hellos at
 A cure needs the host to know that its own traffic fills its first hop. `Links::load` has half of that, but counts repairs as load too.
 
 **Test.** `DeskTest.HellosThatTheNetworkHasBunchedCanPassForACrowd` is expected to fail.
+
+Looked at again for 0.5.0, with no new idea: the two cases show a host the same signs.
