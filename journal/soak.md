@@ -116,3 +116,21 @@ Each cell has the medians of the middle and last thirds, for the daemon of that 
 | Host | 4.04, 4.07 | 13, 13 | 0.01, 0.01 |
 
 The relays held 334 descriptors in both.
+
+## A run of 0.4.1 on a full machine
+
+A soak of 0.4.1 had failed at a load near 120, for the open files of 14 daemons and one host's memory. It was repeated at 2cc9557f, pinned to two cores that other work also used. The load's median was 23 in the first half hour, and 107 over the whole.
+All 89,717 visits, 8,931 streams and 17,874 misses went as they should. **The judge failed it again,** for one host's memory alone: 4.12 to 4.38 MiB, where 0.25 more is allowed.
+
+| That host, in MiB, from minute | 10 | 20 | 30 | 40 | 50 |
+|---|---|---|---|---|---|
+| 10th percentile | 3.69 | 3.93 | 3.90 | 4.03 | 3.95 |
+| Median | 4.01 | 4.08 | 4.27 | 4.44 | 4.22 |
+| 90th percentile | 4.31 | 4.31 | 4.67 | 4.82 | 4.73 |
+
+Its floor is level from minute 20. Its peaks grew once the machine was full, and are given back within seconds, so this is no leak. It is the host with the bulk streams, which probably wait in it when it is starved. It was not profiled.
+
+No daemon's open files rose. They move in waves: an authority's medians for five minutes lay between 39 and 48, and ended at 42 or 43. One relay's count follows the number of relays that froze in the last ten minutes, with a correlation of 0.82.
+Those are the links that [close when the roster drops their relay](bugs/network/links-to-frozen-relays-never-close.md). A wave in the last third could fail the judge, and may be what did.
+
+The judge was not changed. The soak has yet to be run on quiet cores, and on 0.5.0.
