@@ -52,9 +52,12 @@ void DialWindow::Turn::leave_lane() {
 void DialWindow::Turn::note_success(Duration round_trip) {
   const std::scoped_lock lock(window_->mutex_);
   window_->round_trip_ = round_trip;
-  if (terms_.is_distant && window_->owed_ > 0 && --window_->owed_ > 0) return;
-  const bool any_wait = window_->queue_.size() > window_->granted_;
-  if (any_wait && window_->width_ < widest(terms_)) window_->owed_ = ++window_->width_;
+  std::size_t& owed = window_->owed_;
+  owed = terms_.is_distant ? owed - 1 : 0;
+  if (window_->queue_.size() == window_->granted_) owed = std::max(owed, kRunForStep);
+  if (owed > 0) return;
+  owed = kRunForStep;
+  if (window_->width_ < widest(terms_)) ++window_->width_;
 }
 
 void DialWindow::Turn::requeue() {
@@ -67,7 +70,7 @@ void DialWindow::Turn::requeue() {
 void DialWindow::note_loss() {
   const std::scoped_lock lock(mutex_);
   width_ = 1;
-  owed_ = kRunAfterLoss / (round_trip_ + 1ms);
+  owed_ = kRunForStep + (kRunAfterLoss / (round_trip_ + 1ms));
 }
 
 std::shared_ptr<void> DialWindow::hold(const std::shared_ptr<DialWindow>& window) {

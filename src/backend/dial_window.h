@@ -64,6 +64,9 @@ class DialWindow {
   bool backed_up(Time now) const;
 
  private:
+  // Enough to fill a small backlog that does not keep up, before a wider window would overfill it.
+  static constexpr std::size_t kRunForStep = 16;
+
   void grant();
 
   mutable std::mutex mutex_;
@@ -74,7 +77,7 @@ class DialWindow {
   std::size_t granted_ = 0;
   std::size_t holds_ = 0;
   // How many more must succeed before a distant backend's window grows.
-  std::size_t owed_ = 0;
+  std::size_t owed_ = kRunForStep;
   Duration round_trip_{};
   Time last_dial_;
 };

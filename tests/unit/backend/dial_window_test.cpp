@@ -96,6 +96,12 @@ TEST_F(DialWindowTest, TurnsThatAreGivenUpDelayNoOtherForLong) {
   EXPECT_EQ(under_way(), 1);
 }
 
+TEST_F(DialWindowTest, StaysAtOneUntilASmallBacklogCouldHaveFilled) {
+  for (int visit = 0; visit < 100; ++visit) add(1), answer();
+  add(100);
+  for (int dial = 0; dial < 12; ++dial) ASSERT_EQ(answer().size(), 1);
+}
+
 TEST_F(DialWindowTest, DoesNotGrowWhileItIsWideEnough) {
   for (int visit = 0; visit < 100; ++visit) add(1), answer();
   add(10);
@@ -103,13 +109,13 @@ TEST_F(DialWindowTest, DoesNotGrowWhileItIsWideEnough) {
 }
 
 TEST_F(DialWindowTest, StaysShutWhileDialsAreLostNowAndThen) {
-  add(1000);
+  add(2000);
   answer_for(2s);
   for (int loss = 0; loss < 10; ++loss) {
     drop();
     for (int dial = 0; dial < 70; ++dial) ASSERT_EQ(answer().size(), 1);
   }
-  answer_for(1s);
+  answer_for(4s);
   EXPECT_GE(under_way(), 5);
 }
 
@@ -125,9 +131,9 @@ TEST_F(DialWindowTest, KeepsToItsOperatorsLimit) {
   for (const int limit : {1, 12}) {
     limit_ = limit;
     add(1000);
-    answer_for(900ms);
+    answer_for(3s);
     EXPECT_EQ(under_way(), limit);
-    answer_for(2s);
+    answer_for(1s);
     EXPECT_EQ(under_way(), limit);
     dials_.clear();
   }
