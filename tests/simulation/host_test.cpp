@@ -22,6 +22,7 @@ duration_s = {2}
 warm_up_s = 30
 lead_in_s = 0
 settling_s = {3}
+rollover_s = {4}
 [[machines]]
 name = "authority"
 authorities = 1
@@ -38,8 +39,10 @@ name = "client"
 
 // A host with one service of each colour, named after it. Each node has its own machine.
 struct OneHost : testing::Test {
-  explicit OneHost(int delay_ms = 0, int relays = 24, int seconds = 600, int settling = 2)
-      : cast(Scenario::parse(fmt::format(kNetwork, delay_ms, relays, seconds, settling), "network"),
+  explicit OneHost(int delay_ms = 0, int relays = 24, int seconds = 600, int settling = 2,
+                   int rollover = 7200)
+      : cast(Scenario::parse(fmt::format(kNetwork, delay_ms, relays, seconds, settling, rollover),
+                             "network"),
              setting("LH_FIRST_SEED", 1)) {
     const Acting acting(host.node);
     while (services.size() < 2) {
@@ -303,7 +306,8 @@ INSTANTIATE_TEST_SUITE_P(Each, ColourLimits, testing::Values(Colour::kAmber, Col
 
 // It has had no visitor for 15 minutes.
 struct UnvisitedHost : OneHost {
-  explicit UnvisitedHost(int relays = 24, int settling = 2) : OneHost(0, relays, 3600, settling) {
+  explicit UnvisitedHost(int relays = 24, int settling = 2, int rollover = 7200)
+      : OneHost(0, relays, 3600, settling, rollover) {
     run_for(15min);
   }
 
@@ -371,9 +375,9 @@ TEST_F(UnvisitedHost, KeepsNoCircuitsOfAColourUntilItHasAServiceOfIt) {
   EXPECT_TRUE(is_reached());
 }
 
-// The smallest network on which its guards rest.
+// The smallest network on which its guards rest. The next period is too far off to be published.
 struct RestingHost : UnvisitedHost {
-  RestingHost() : UnvisitedHost(96, 60) { run_for(2min); }
+  RestingHost() : UnvisitedHost(96, 60, 14000) { run_for(2min); }
 
   struct Cost {
     std::uint64_t roster_cells = 0;
@@ -394,10 +398,7 @@ struct RestingHost : UnvisitedHost {
 };
 
 TEST_F(RestingHost, SeldomWakesAndStillLeavesASilentGuard) {
-  const std::uint64_t published = inside<Host>(host).descriptors_published();
-  Cost cost = cost_of(5min);
-  // Each service publishes ahead once, at a random moment, and that is no idle timer.
-  if (inside<Host>(host).descriptors_published() > published) cost = cost_of(5min);
+  const Cost cost = cost_of(5min);
   EXPECT_NEAR(cost.roster_cells, 13, 1);
   // Any timer that ran every 5 s would make as many by itself.
   EXPECT_LT(cost.wake_ups, cost.roster_cells + 60);

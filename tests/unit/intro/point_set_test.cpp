@@ -309,9 +309,19 @@ TEST_F(PointSetTest, UnderStrainSparePointsComeBackAtATrickleAndFirstPointsAtOnc
   world_.clock.advance(1min);
   EXPECT_GT(all_working(), 100U);
   EXPECT_LT(all_working(), 140U);
-  world_.host_strained = false;
-  world_.clock.advance(1min);
+  world_.clock.advance(17min);
   EXPECT_EQ(all_working(), 300U);
+}
+
+TEST_F(PointSetTest, StrainThatLastsDoesNotKeepANewPointAway) {
+  world_.clock.advance(1min);
+  world_.host_strained = true;
+  const NodeId victim = first_relay();
+  world_.marked_down.insert(victim);
+  service_.points.review_soon();
+  world_.clock.advance(3min);
+  EXPECT_NE(first_relay(), victim);
+  EXPECT_EQ(working(), 3U);
 }
 
 TEST_F(PointSetTest, ASilentPointIsReplacedWhenItIsMarkedDownHoweverOften) {
