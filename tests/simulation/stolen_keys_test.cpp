@@ -303,19 +303,29 @@ TEST_P(KeysThatStandInShortPeriods, AStreamOutlastsRollovers) {
   EXPECT_EQ(at_client.open, 1);
 }
 
-// With no proof, the visitor must be able to read the list.
-TEST_P(BeforeProofsStart, AStreamOutlastsTheClientKeyThatOpenedIt) {
-  brings_key = false;
-  client.process->defer(
-      [this] { store_client_key(kState, identity->public_key(), client_key->secret()); });
-  visit(0, true);
-  client.process->defer([this] {
+// How many streams are open some rollovers after the client has lost the key that opened one.
+int open_after_losing_key(StolenKeys& test) {
+  test.brings_key = false;
+  test.client.process->defer([&test] {
+    store_client_key(kState, test.identity->public_key(), test.client_key->secret());
+  });
+  test.visit(0, true);
+  test.client.process->defer([&test] {
     // No key can be found without it.
     remove_file(Path(kState) / "keys" / "salt");
-    EXPECT_FALSE(load_client_key(kState, identity->public_key()).key);
+    EXPECT_FALSE(load_client_key(kState, test.identity->public_key()).key);
   });
-  run_for(7min);
-  EXPECT_EQ(at_client.open, 1);
+  test.run_for(7min);
+  return test.at_client.open;
+}
+
+TEST_P(KeysThatStandInShortPeriods, AStreamOutlastsTheClientKeyThatOpenedIt) {
+  EXPECT_EQ(open_after_losing_key(*this), 1);
+}
+
+// With no proof, the visitor must be able to read the list.
+TEST_P(BeforeProofsStart, AStreamOutlastsTheClientKeyThatOpenedIt) {
+  EXPECT_EQ(open_after_losing_key(*this), 1);
 }
 
 TEST_P(KeysThatStandInShortPeriods, EitherOfTwoHostsThatWereRetiredApartKeepsTheNoticeUp) {
