@@ -103,8 +103,7 @@ MotionId id_of(const wire::Motion& motion) {
 // The directories that are down and must make up a ring's number, the latest to go first. None if
 // that is needless, or would leave a lookup too few seats.
 std::vector<RelayInfo> absent_founders(const RosterEdit& edit) {
-  if (!edit.rings.empty() || !has_started(edit.state, Capability::kFixes1, edit.state.time))
-    return {};
+  if (!edit.rings.empty()) return {};
   std::vector<RelayInfo> down = edit.state.relays;
   std::erase_if(down, [&](const RelayInfo& relay) {
     return relay.up() || !relay.directory || relay.weight == 0 || ruled_out(edit.state, relay.id);

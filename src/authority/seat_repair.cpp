@@ -53,15 +53,10 @@ class SeatRepair::Plan {
  public:
   Plan(const SeatRepair& repair, const Roster& roster, const Ring& ring,
        std::span<const NodeId> failed)
-      : repair_(repair),
-        roster_(roster),
-        ring_(ring),
-        has_fixes_(has_started(roster.state(), Capability::kFixes1, roster.time())),
-        all_can_go_(can_do_without(failed)) {}
+      : repair_(repair), roster_(roster), ring_(ring), all_can_go_(can_do_without(failed)) {}
 
   void add(const NodeId& failed, std::vector<wire::Wish>& wishes) {
     std::vector<Arc> arcs = ring_.arcs_of(failed);
-    if (!has_fixes_) return add_before_start(failed, arcs, wishes);
     if (may_remove(failed, arcs)) {
       wishes.emplace_back(wire::RemoveMember{ring_.period(), failed});
     } else {
@@ -75,23 +70,6 @@ class SeatRepair::Plan {
   }
 
  private:
-  // Only equal wishes add up to a quorum, and some authorities may still run 0.4.0. So these are
-  // its wishes, less those that could only make full members take turns.
-  void add_before_start(const NodeId& failed, const std::vector<Arc>& arcs,
-                        std::vector<wire::Wish>& wishes) const {
-    const auto spares_it = [&](Arc arc) { return can_spare(failed, arc); };
-    const auto gains = [&](Arc arc) { return !roster_.up(failed) || has_able_heir(failed, arc); };
-    if (std::ranges::all_of(arcs, spares_it)) {
-      if (arcs.empty() || std::ranges::any_of(arcs, gains))
-        wishes.emplace_back(wire::RemoveMember{ring_.period(), failed});
-      return;
-    }
-    for (const Arc arc : arcs) {
-      if (spares_it(arc) && gains(arc))
-        wishes.emplace_back(wire::ReplaceSeat{ring_.period(), failed, arc});
-    }
-  }
-
   bool is_able(const NodeId& id) const {
     return roster_.up(id) && !repair_.says_it_cannot_store(id);
   }
@@ -144,7 +122,7 @@ class SeatRepair::Plan {
       const wire::Beat& beat = repair_.heard_.at(id).beat;
       if (!beat.seats.cannot_store) {
         ++storing;
-      } else if (has_fixes_ && beat.extensions.find(wire::kSealsByLabel)) {
+      } else if (beat.extensions.find(wire::kSealsByLabel)) {
         ++labelling;
       }
     }
@@ -192,7 +170,6 @@ class SeatRepair::Plan {
   const SeatRepair& repair_;
   const Roster& roster_;
   const Ring& ring_;
-  const bool has_fixes_;
   const bool all_can_go_;
   // The arcs on which it has wished to replace a seat.
   std::set<Arc> changing_;

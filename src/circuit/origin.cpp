@@ -207,7 +207,7 @@ std::shared_ptr<Trunk> Origin::guard_trunk(Colour colour) {
 
 Stem Origin::build(Colour colour) {
   const RelayInfo* guard = choice_.draw(colour);
-  if (guard == nullptr) return {};
+  if (guard == nullptr || roster_.too_new()) return {};
   CircuitContext& context = of_colour(contexts_, colour);
   const PathPicker picker{.roster = *roster_.current(),
                           .settled = settled(),

@@ -35,6 +35,7 @@ std::optional<std::string> Origin::trouble(Colour colour) const {
   if (roster_.periods().empty()) {
     return feeds_.trouble().value_or("the network has too few relays to have begun");
   }
+  if (auto why = roster_.too_new()) return why;
   // Guards that could not be stored are not used.
   const bool lacks_guards = !has_pins_ || choice_.none_answers(colour);
   if (lacks_guards && pins_file_ && pins_file_->failure()) return pins_file_->failure();

@@ -107,9 +107,7 @@ void find_guard(RosterState& state, Colour colour, const RosterState& before) {
 Classifier::Classifier(const RosterState& state) : Classifier(state, least_guard_weight(state)) {}
 
 Classifier::Classifier(const RosterState& state, std::uint32_t least_guard_weight)
-    : parameters_(state.parameters),
-      least_guard_weight_(least_guard_weight),
-      keeps_slow_guards_(has_started(state, Capability::kFixes1, state.time)) {
+    : parameters_(state.parameters), least_guard_weight_(least_guard_weight) {
   for (const RelayInfo& relay : state.relays) {
     if (has_role(relay)) add(relay);
   }
@@ -122,7 +120,7 @@ RelayInfo Classifier::place(RelayInfo relay, Colouring colouring) {
   if (relay.relay_class != RelayClass::kNone) allowed &= bit(group_of(relay));
   if (colouring == Colouring::kKept) allowed &= bit(group_of(relay)) | bit(kVisible);
   // Load can lower a guard's weight, and must not be able to move its users.
-  const bool stays = keeps_slow_guards_ && relay.relay_class == RelayClass::kPinnable;
+  const bool stays = relay.relay_class == RelayClass::kPinnable;
   if (relay.weight < least_guard_weight_ && !stays) allowed &= bit(kVisible);
   if (allowed == 0) return relay;
 

@@ -43,7 +43,6 @@ class Classifier {
 
   Parameters parameters_;
   std::uint32_t least_guard_weight_;
-  bool keeps_slow_guards_;
   std::array<Tally, 3> tallies_;
   std::map<KinKey, Mask> groups_of_kin_;
 };

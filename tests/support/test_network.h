@@ -1,6 +1,7 @@
 #pragma once
 
 #include "roster/chain.h"
+#include "roster/parameters.h"
 
 namespace lh {
 
@@ -60,6 +61,11 @@ struct TestNetwork {
     Bytes update = chain.seal(entry, certify(entry.header));
     chain.adopt(update);
     return update;
+  }
+  // A first entry on which origins need not wait.
+  Bytes found(WallTime time, std::vector<wire::Change> changes) {
+    changes.emplace_back(wire::SetParameter{kStartOfFixes, kAtFounding});
+    return extend(time, changes);
   }
   // The same for a recovery entry.
   Bytes recover(Epoch epoch, WallTime time) {

@@ -202,6 +202,7 @@ def test_no_pin_changes_until_the_upgraded_authorities_have_signed(lab):
     assert file.read_bytes() == stored
 
     release.up()
+    release.start_fixes()
     client.start()
     client.wait_until_ready()
     eventually(lambda: file.read_bytes() != stored, "its pins to follow the signed classes")
@@ -214,6 +215,7 @@ def test_guards_of_release_0_1_0_are_found_again_without_a_roster(lab):
     (state / "roster").unlink()
     stored = (state / "guards").read_bytes()
     release.up()
+    release.start_fixes()
     release.client().wait_until_ready()
     status = ("network", "status", "--json", "--state", release.network.authorities()[0].state)
     listed = json.loads(run(*status).stdout)["relays"]

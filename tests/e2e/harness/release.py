@@ -56,6 +56,15 @@ class Release:
     def up(self) -> None:
         self.testnet("up", "--relays", 12, "--base-port", 9400)
 
+    def start_fixes(self) -> None:
+        """Today's clients and hosts wait for that, on a network from before 0.4.1."""
+        authorities = self.network.authorities()
+        status = run("network", "status", "--json", "--state", authorities[0].state).stdout
+        if json.loads(status)["parameters"].get("start.fixes1") == "founding":
+            return
+        for authority in authorities:
+            run("authority", "vote", "set", "start.fixes1", "soon", "--state", authority.state)
+
     def host(self) -> Host:
         """`open` has its identity key. `private` has signing keys, and a list of clients."""
         ports = f'framed = true\nports.80 = "{self._lab.backend(echo, unix=True).target}"'

@@ -56,6 +56,7 @@ def test_the_network_goes_on_with_its_descriptors_addresses_clients_and_guards(r
     files = {role: release.folder / role / "state" / "guards" for role in facts["guards"]}
     stored = {role: file.read_bytes() for role, file in files.items()}
     release.up()
+    release.start_fixes()
     client = release.client()
     client.wait_until_ready()
     for name, address in facts["addresses"].items():
@@ -79,6 +80,22 @@ def test_the_network_goes_on_with_its_descriptors_addresses_clients_and_guards(r
         assert not pins_in(files[role].read_bytes(), {relay["id"] for relay in listed} - pinnable)
 
 
+@pytest.mark.parametrize("release", [ARCHIVES / "0.4.0.tar.xz"], ids=name_of, indirect=True)
+def test_a_client_follows_the_roster_and_waits_until_fixes1_starts(release):
+    release.up()
+    client = release.client()
+    eventually(lambda: "must wait" in (client.status().get("trouble") or ""), "the reason")
+    height = client.status()["roster_height"]
+    address = release.facts["addresses"]["open"]
+    assert "must wait" in json.dumps(client.ask("fetch", address))
+    assert client.status()["stems"]["started"] == 0
+
+    release.start_fixes()
+    client.wait_until_ready()
+    assert client.status()["roster_height"] > height
+    assert eventually(lambda: client.ask("fetch", address).get("digest"), "a quorum")
+
+
 @pytest.mark.parametrize("release", WITH_FIVE_SEATS, ids=name_of, indirect=True)
 def test_descriptors_outlast_two_seats_that_never_upgrade_and_then_get_seven(release):
     address, digest = (release.facts[each]["open"] for each in ("addresses", "digests"))
@@ -94,6 +111,7 @@ def test_descriptors_outlast_two_seats_that_never_upgrade_and_then_get_seven(rel
         return found
 
     release.testnet("start", *upgraded)
+    release.start_fixes()
     stored = fetch_from_a_new_client()
     assert stored["digest"] == digest and len(stored["directories"]) == 5
     wait_until_down(release.network, *map(release.network.node, gone))

@@ -404,112 +404,6 @@ TEST_P(FullDirectories, FourInARowOfNineCanLeaveAnArcNoWriteQuorum) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(storing_seats(), 5U), "storing_seats");
 }
 
-// Before fixes1 has started, one of the three reports wishes for seats as release 0.4.0 does.
-class MixedAuthorities : public FullDirectories {
- protected:
-  MixedAuthorities() { motions_ = {wire::SetParameter{kStartOfFixes, kNever}}; }
-
-  wire::Beat beat_of(const NodeId& id) const override {
-    wire::Beat beat = FullDirectories::beat_of(id);
-    beat.extensions = {};
-    return beat;
-  }
-  std::vector<wire::SignedReport> next_reports() override {
-    const std::vector<wire::Wish> ours = census_.wishes(motions_);
-    std::vector<wire::Wish> theirs = ours;
-    std::erase_if(theirs, [](const wire::Wish& wish) {
-      return std::holds_alternative<wire::RemoveMember>(wish) ||
-             std::holds_alternative<wire::ReplaceSeat>(wish);
-    });
-    for (const RingPtr& ring : roster().rings()) {
-      for (const RelayInfo& relay : roster().relays()) {
-        if (ring->has(relay.id) && has_failed(relay)) wish_as_before(*ring, relay.id, theirs);
-      }
-    }
-    std::ranges::sort(theirs);
-    std::vector<wire::Wish> unshared;
-    std::ranges::set_symmetric_difference(ours, theirs, std::back_inserter(unshared));
-    for (const wire::Wish& wish : unshared) {
-      if (std::ranges::count(ours, wish) > 0 || !is_futile(wish)) ++disagreements_;
-    }
-    auto all = reports(ours);
-    all[0] = reports(theirs)[0];
-    return all;
-  }
-
-  std::size_t disagreements_ = 0;
-
- private:
-  // It would take seats from a relay that is up, where every directory that can store has one.
-  bool is_futile(const wire::Wish& wish) const {
-    const auto* one = std::get_if<wire::ReplaceSeat>(&wish);
-    const auto [period, id] = one != nullptr ? wire::RemoveMember{one->period, one->id}
-                                             : std::get<wire::RemoveMember>(wish);
-    const RingPtr ring = roster().ring(period);
-    const std::vector<Arc> arcs = one != nullptr ? std::vector{one->arc} : ring->arcs_of(id);
-    const auto could_succeed = [&](const RelayInfo& relay) {
-      return relay.directory && relay.up() && !cannot_store_.contains(relay.id) &&
-             std::ranges::any_of(arcs, [&](Arc arc) { return !ring->sits_on(relay.id, arc); });
-    };
-    return roster().up(id) && !arcs.empty() &&
-           std::ranges::none_of(roster().relays(), could_succeed);
-  }
-  bool has_failed(const RelayInfo& relay) const {
-    return relay.down_since ? view_.now() >= *relay.down_since + roster().calendar().removal_delay()
-                            : census_.seats().cannot_store(roster(), relay.id);
-  }
-  void wish_as_before(const Ring& ring, const NodeId& failed,
-                      std::vector<wire::Wish>& wishes) const {
-    std::vector<Arc> arcs = ring.arcs_of(failed);
-    const std::size_t stuck = std::erase_if(arcs, [&](Arc arc) {
-      const auto is_ready = [&](const NodeId& id) {
-        return !silent_.contains(id) && !cannot_store_.contains(id) && id != failed;
-      };
-      return std::cmp_less(std::ranges::count_if(ring.seats(arc), is_ready),
-                           ring.seal_quorum(roster().parameters().k));
-    });
-    if (stuck == 0) {
-      wishes.emplace_back(wire::RemoveMember{ring.period(), failed});
-      return;
-    }
-    for (const Arc arc : arcs) wishes.emplace_back(wire::ReplaceSeat{ring.period(), failed, arc});
-  }
-};
-INSTANTIATE_TEST_SUITE_P(Rules, MixedAuthorities, testing::Range(0, 8));
-
-TEST_P(MixedAuthorities, ReplaceADeadSeatBesideAFullOne) {
-  const auto ids = found_and_pick(8, 2);
-  const NodeId dead = ids[GetParam() % 2];
-  silent_ = {dead};
-  while (roster().up(dead)) run(1s);
-  run(10s);
-  fill({ids[1 - GetParam() % 2]});
-  run(55s);
-  EXPECT_TRUE(ring()->arcs_of(dead).empty());
-  EXPECT_EQ(storing_seats(), 6U);
-}
-
-TEST_P(MixedAuthorities, WishAlikeWhicheverDirectoriesFail) {
-  const std::size_t dead = GetParam() % 3;
-  const std::size_t full = 2 + GetParam() % 2;
-  const auto ids = found_and_pick(8 + GetParam() / 2, dead + full);
-  const Digest before = ring()->digest();
-  silent_.insert(ids.end() - static_cast<int>(dead), ids.end());
-  fill({ids.begin(), ids.end() - static_cast<int>(dead)});
-  run(100s);
-  cannot_store_.clear();
-  run(5s);
-  EXPECT_TRUE(ring()->digest() != before);
-  EXPECT_EQ(disagreements_, 0U);
-}
-
-TEST_P(MixedAuthorities, LetNoFullDirectoriesTakeTurns) {
-  fill(found_and_pick(8, 2));
-  run(90s);
-  EXPECT_EQ(storing_seats(), 6U);
-  expect_rest();
-}
-
 TEST_F(Rules, NoSeatGoesToARelayThatIsDown) {
   for (const std::size_t relays : {16, 36}) {
     silent_ = {};
@@ -822,10 +716,7 @@ TEST_F(PublicRules, ASecondAddressIsListedOnlyOnceItAnswers) {
 }
 
 TEST_F(PublicRules, AGuardWithTwoAddressesKeepsItsRoleAtAnyBandwidth) {
-  // After that start, the next test's rule would keep the role too.
-  motions_ = {wire::SetParameter{kStartOfFixes, unset_value(kStartOfFixes)}};
   found_apart();
-  ASSERT_FALSE(has_started(roster().state(), Capability::kFixes1, roster().state().time));
   const NodeId id = roster().pick(random_, Purpose::kGuard)->id;
   wire::Description& guard = relays_.at(id);
   guard.addresses.push_back(Endpoint::parse("[2001:db8::1]:9").value_or(Endpoint()));

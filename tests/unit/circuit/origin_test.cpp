@@ -46,7 +46,7 @@ class OriginTest : public testing::Test {
     return relay;
   }
   void announce(const std::vector<wire::Change>& changes) {
-    const Bytes update = network_.extend(loop_.wall(), changes);
+    const Bytes update = network_.found(loop_.wall(), changes);
     for (Source* source : {&amber_, &blue_}) source->view.adopt(update);
   }
   // Without the authority, which is not there.

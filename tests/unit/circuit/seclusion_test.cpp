@@ -25,7 +25,7 @@ class SeclusionTest : public testing::Test {
     }
     changes.emplace_back(wire::BeginDraw{{Calendar(Parameters()).period_at(loop_.wall())}});
     changes.emplace_back(wire::EndDraw{});
-    network_.extend(loop_.wall(), changes);
+    network_.found(loop_.wall(), changes);
     make_private_folder(state_);
   }
   void start(Origin::Kind kind, bool new_addresses = false) {

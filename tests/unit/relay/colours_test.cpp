@@ -58,7 +58,7 @@ class ColoursTest : public SwitchboardTest {
     }
     changes.emplace_back(wire::BeginDraw{{Calendar(Parameters()).period_at(loop_.wall())}});
     changes.emplace_back(wire::EndDraw{});
-    view_.adopt(network_.extend(loop_.wall(), changes));
+    view_.adopt(network_.found(loop_.wall(), changes));
     host_.emplace(loop_, Origin::Options{.kind = Origin::Kind::kHost,
                                          .network = network_.file,
                                          .chain = std::make_shared<Chain>(network_.chain)});
@@ -179,7 +179,7 @@ TEST_F(ClientColoursTest, AGuardThatAnswersEndsAClientsPauseInFollowingItAndNoOt
     relay.down_since = loop_.wall();
     absent.emplace_back(relay);
   }
-  network.extend(loop_.wall(), absent);
+  network.found(loop_.wall(), absent);
   const auto colour_of = [&](const Node& node) {
     return network.chain.roster()->find(node.peer.id)->colour;
   };

@@ -23,7 +23,7 @@ class PinnableTest : public SwitchboardTest {
   }
   void start_origin(const std::vector<wire::Change>& changes = {}) {
     list_nodes(network_, random_);
-    network_.extend(loop_.wall(), changes);
+    network_.found(loop_.wall(), changes);
     origin_.emplace(loop_, Origin::Options{.network = network_.file,
                                            .chain = std::make_shared<Chain>(network_.chain)});
     ASSERT_TRUE(run_until(loop_, [&] { return origin_->ready_stems(Colour::kAmber) >= 3; }));

@@ -71,7 +71,7 @@ class SwitchboardTest : public testing::Test {
     }
     changes.emplace_back(wire::BeginDraw{{Calendar(Parameters()).period_at(loop_.wall())}});
     changes.emplace_back(wire::EndDraw{});
-    network.extend(loop_.wall(), changes);
+    network.found(loop_.wall(), changes);
   }
 
   std::optional<Listing> find(const NodeId& id) const {

@@ -24,7 +24,7 @@ class VanguardsTest : public SwitchboardTest {
     }
     changes.emplace_back(wire::BeginDraw{{Calendar(Parameters()).period_at(loop_.wall())}});
     changes.emplace_back(wire::EndDraw{});
-    network_.extend(loop_.wall(), changes);
+    network_.found(loop_.wall(), changes);
     host_.emplace(loop_, Origin::Options{.kind = Origin::Kind::kHost,
                                          .network = network_.file,
                                          .chain = std::make_shared<Chain>(network_.chain)});
