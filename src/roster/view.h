@@ -87,8 +87,6 @@ class RosterView {
   // Whether the voted time for that feature has come. An origin switches then, and not when it is
   // upgraded, or its release would mark it.
   bool has_started(Capability capability) const;
-  // Until then an origin must act as 0.4.0 does, wherever that shows past its guard.
-  bool has_fixes() const { return has_started(Capability::kFixes1); }
   // A sentence that says to upgrade, if the authorities' signed word is that this release is too
   // old.
   std::optional<std::string> too_old() const;
