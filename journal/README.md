@@ -43,6 +43,7 @@ and what went wrong. Today's figures are under `docs/`.
 | [congestion](congestion.md) | Why a network with full links collapsed, and what keeps it up |
 | [shared-window](shared-window.md) | How TCP's repeats kept a large network down, and one window across links |
 | [silent-relays](silent-relays.md) | Noticing a relay that has gone silent |
+| [pin-health](pin-health.md) | One judge of each guard and vanguard, and leaving a late one without a leak |
 
 ## The roster and the directory
 
@@ -63,6 +64,7 @@ and what went wrong. Today's figures are under `docs/`.
 | [reading-seats](reading-seats.md) | One rule for catching up, checkers that do not know it, and nine seats after all |
 | [directory-costs](directory-costs.md) | Descriptor sizes, lookups, the store and tolls |
 | [lookup-stems](lookup-stems.md) | One stem for a lookup, against one for each directory |
+| [upkeep-that-yields](upkeep-that-yields.md) | One gate for a host's publishing, audits and spare points |
 
 ## Visits and sessions
 
@@ -85,6 +87,8 @@ and what went wrong. Today's figures are under `docs/`.
 | [confirmed-offsets](confirmed-offsets.md) | One pair of state machines for every splice, and doubt as an outcome |
 | [doubt-in-practice](doubt-in-practice.md) | How often real programs end in doubt, and why its status is 121 |
 | [session-endings](session-endings.md) | Telling silence, a clean end and a reset apart |
+| [key-proofs](key-proofs.md) | A host proves each period's key inside the session |
+| [resets-behind-bytes](resets-behind-bytes.md) | A reset takes its turn, in place of timers on readers |
 
 ## Hosts
 
@@ -103,6 +107,10 @@ and what went wrong. Today's figures are under `docs/`.
 | [machine-faults](machine-faults.md) | Slow disks, stuck logs, truncated stores, a relay's memory and packets that vanish |
 | [watching-a-network](watching-a-network.md) | Load that shows no guard, test visits, and alerts |
 | [running-a-host](running-a-host.md) | Metrics, allowed clients and offline keys |
+| [only-revoke-travels](only-revoke-travels.md) | Revocations that no clock or file orders |
+| [dial-window](dial-window.md) | How many connections a host opens to a backend at once |
+| [resumes-first](resumes-first.md) | Joining resumes ahead of new visitors |
+| [stored-points](stored-points.md) | A service that keeps its points through a restart, and clients that rest |
 
 ## Commands
 

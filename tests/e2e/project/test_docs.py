@@ -20,3 +20,8 @@ def test_the_known_issues_are_the_tests_that_are_expected_to_fail():
         for name in re.findall(r"^@known_issue\n(?:(?!def ).*\n)*def (\w+)", file.read_text(), re.M)
     }
     assert set(re.findall(r"`(test_\w+\.py::\w+)`", page)) == marked
+
+
+def test_the_journals_index_names_every_entry():
+    named = re.findall(r"\]\(([\w.-]+\.md)\)", (ROOT / "journal/README.md").read_text())
+    assert {*named, "README.md"} == {file.name for file in ROOT.glob("journal/*.md")}
