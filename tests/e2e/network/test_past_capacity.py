@@ -219,13 +219,10 @@ def test_a_network_short_of_packets_recovers_from_a_restart_of_every_node(tmp_pa
     assert report["goals"] and all(goal["met"] for goal in report["goals"]), report["goals"]
 
 
-@known_issue
 def test_many_services_are_back_45_seconds_after_a_restart_of_every_node(tmp_path):
     scenario = (ROOT / "scenarios/restart-all-small.toml").read_text()
     report = simulate(tmp_path, scenario.replace("services = 100", "services = 2000"))
-    assert report["groups"]["all"]["served"] > 0, report["groups"]
-    with promised():
-        assert all(goal["met"] for goal in report["goals"]), report["goals"]
+    assert report["goals"] and all(goal["met"] for goal in report["goals"]), report["goals"]
 
 
 def full_network(duration_s, traffic, fault):
