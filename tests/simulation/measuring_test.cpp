@@ -1,4 +1,5 @@
 // Authorities measure relays on lines of known rates. The lines are thin, so that it is quick.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "director.h"
@@ -34,8 +35,8 @@ machines = [
 traffic = [{ kind = "visits", rate = 50, sizes = [4000] }]
 )";
 
-Json weights_after(std::string_view scenario) {
-  Cast cast(Scenario::parse(scenario, "measuring"), 1);
+Json weights_after(std::string_view scenario, std::uint64_t seed = 1) {
+  Cast cast(Scenario::parse(scenario, "measuring"), seed);
   const Director director(cast, false);
   cast.fabric.run_until(cast.zero);
   for (const Member& member : cast.members) member.node.on_log = [](auto...) {};
@@ -53,6 +54,14 @@ TEST(Measuring, WithinTenMinutesEachRelayWeighsWhatItCarries) {
   EXPECT_EQ(weights["honest"]["median"], 375) << weights;
   EXPECT_NEAR(weights["silent"]["median"].get<int>(), 250, 90) << weights;
   EXPECT_NEAR(weights["liar"]["median"].get<int>(), 100, 40) << weights;
+}
+
+// A known issue: the promise is expected to fail.
+TEST(Measuring, EqualRelaysCanWeighAStepTooLittle) {
+  int least = 375;
+  for (std::uint64_t seed = 2; seed <= 17 && least == 375; ++seed)
+    least = weights_after(kIdle, seed)["honest"]["median"].get<int>();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(least, 375), "least");
 }
 
 }  // namespace
