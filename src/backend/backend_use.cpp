@@ -182,6 +182,11 @@ class BackendUse::Connection final : public Pipe {
   Timer tell_;
 };
 
+void BackendUse::note_connection(Pipe& pipe) {
+  ++record_->connected, ++record_->open;
+  pipe.keep({nullptr, [record = record_](void* /*none*/) { --record->open; }});
+}
+
 std::unique_ptr<Pipe> BackendUse::follow(std::shared_ptr<BackendUse> use,
                                          std::unique_ptr<Pipe> pipe, std::size_t preamble) {
   return std::make_unique<Connection>(std::move(use), std::move(pipe), preamble);

@@ -29,7 +29,9 @@ class BackendUse {
   void note_answer(Time sent);
   // Something that no connection here shows explains its silence.
   void note_occupied() { record_->occupied = scheduler_.now(); }
-  void note_connection() { ++record_->connected; }
+  // It counts as open until that pipe is destroyed.
+  void note_connection(Pipe& pipe);
+  void note_unattended_callers(bool any) { record_->has_unattended_callers = any; }
   // Brings the record up to date. This asks the kernel, so it is only for a probe that is late.
   void survey();
   const BackendRecord& record() const { return *record_; }

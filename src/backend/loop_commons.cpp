@@ -64,6 +64,15 @@ std::vector<std::string> LoopCommons::places_occupied(Time since) const {
   return places;
 }
 
+bool LoopCommons::has_attended_visitor() const {
+  if (has_predecessor) return true;
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::any_of(records_, [](const auto& entry) {
+    const auto record = entry.second.lock();
+    return record && record->open > 0 && !record->has_unattended_callers;
+  });
+}
+
 ByteArray<16> LoopCommons::claim_alias(Random& random) {
   const std::scoped_lock lock(mutex_);
   ByteArray<16> alias{};

@@ -23,8 +23,11 @@ struct BackendRecord {
   std::atomic<Time> occupied;
   // A WebSocket that carries nothing may have held that worker:
   std::atomic<Time> kept_quiet;
-  // How many visitors it has been given.
+  // How many visitors it has been given, and how many of those are still connected.
   std::atomic<std::uint64_t> connected;
+  std::atomic<std::uint64_t> open;
+  // The last look found some: see Loop::unattended_callers.
+  std::atomic<bool> has_unattended_callers;
 
   DialWindow dials;
 };
@@ -36,6 +39,8 @@ class LoopCommons {
   std::shared_ptr<DialWindow> window_of(const SocketAddress& address);
   // Those whose record shows a reason to leave a probe unanswered, since then.
   std::vector<std::string> places_occupied(Time since) const;
+  // Whether any backend may be serving a visitor now.
+  bool has_attended_visitor() const;
 
   // A random alias for a session. Its source address comes again only after all others, and once it
   // is released.
@@ -57,6 +62,8 @@ class LoopCommons {
   std::atomic<Time> caught_up_at;
   // Its streams wait once that is this long ago.
   static constexpr Duration kLongestBacklog = 2s;
+  // One that this has replaced still drains, with visitors that no record here counts.
+  std::atomic<bool> has_predecessor = false;
   // One that this has replaced may still pass bytes for a service that it should have ended.
   std::atomic<bool> owes_news = false;
 

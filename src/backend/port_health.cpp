@@ -75,8 +75,13 @@ class PortHealth::Server {
   void look_at_backlog(const PortHealth& port) {
     Loop& loop = port.loop_;
     if (!deaf.is_due(loop.now())) return;
-    const std::uint64_t connected = port.visitors_->use.record().connected;
-    deaf.note(loop.now(), loop.unattended_callers(port.address_), connected);
+    BackendUse& use = port.visitors_->use;
+    const std::uint64_t connected = use.record().connected;
+    const std::size_t waiting = loop.unattended_callers(port.address_);
+    use.note_unattended_callers(waiting > 0);
+    // Any other backend may be the same program, with its last worker.
+    const bool is_excused = waiting > 0 && servers_.commons->has_attended_visitor();
+    deaf.note(loop.now(), is_excused ? 0 : waiting, connected);
   }
 
   Servers& servers_;
@@ -153,7 +158,7 @@ bool PortHealth::is_known() const {
 
 std::unique_ptr<Pipe> PortHealth::follow(std::unique_ptr<Pipe> pipe, std::size_t preamble) {
   follow_address();
-  visitors_->use.note_connection();
+  visitors_->use.note_connection(*pipe);
   if (visitors_->probes == 0) return pipe;
   return BackendUse::follow({visitors_, &visitors_->use}, std::move(pipe), preamble);
 }

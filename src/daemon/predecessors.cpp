@@ -123,6 +123,7 @@ void Predecessors::await_end(Task done) {
 void Predecessors::ask() {
   if (processes_.empty() && on_none_left_) std::exchange(on_none_left_, nullptr)();
   review_debt();
+  host_.loop_commons()->has_predecessor = !processes_.empty();
   if (!processes_.empty()) next_question_.start(kOccupiedGap, [this] { ask(); });
   for (Contact& process : processes_) {
     if (process.link && process.link->is_idle()) process.link->send({{"command", "occupied"}});

@@ -5,7 +5,6 @@
 #include <linux/inet_diag.h>
 #include <linux/netlink.h>
 #include <linux/sock_diag.h>
-#include <linux/unix_diag.h>
 #include <net/if.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
@@ -15,7 +14,6 @@
 
 #include <bit>
 #include <cstring>
-#include <set>
 
 #include "base/file_descriptor.h"
 #include "base/log.h"
@@ -90,78 +88,27 @@ bool has_file(const inet_diag_msg& connection) {
   return connection.idiag_state != TCP_LISTEN && connection.idiag_inode != 0;
 }
 
-// What a listener has in common with the connections that it has accepted: a port, or a name.
-struct ListedSocket {
-  std::string place;
-  UserId owner = 0;
-};
-// One that its peer has half-closed may still be getting its answer.
-constexpr std::uint32_t kOpenStates = (1U << TCP_ESTABLISHED) | (1U << TCP_FIN_WAIT1) |
-                                      (1U << TCP_FIN_WAIT2) | (1U << TCP_CLOSE_WAIT);
-
-template <class Raw>
-Raw front_of(ByteSpan bytes) {
-  Raw raw{};
-  std::memcpy(&raw, bytes.data(), std::min(sizeof raw, bytes.size()));
-  return raw;
-}
-
-std::optional<ListedSocket> read_listed(std::uint8_t family, ByteSpan body) {
-  if (family != AF_UNIX) {
-    const auto it = front_of<inet_diag_msg>(body);
-    if (it.idiag_inode == 0) return std::nullopt;
-    return ListedSocket{fmt::format("tcp {}", it.id.idiag_sport), it.idiag_uid};
-  }
-  ListedSocket it;
-  for (ByteSpan rest = body.subspan(sizeof(unix_diag_msg)); !rest.empty();) {
-    const auto field = front_of<nlattr>(rest);
-    const ByteSpan value = rest.first(field.nla_len).subspan(sizeof field);
-    if (field.nla_type == UNIX_DIAG_NAME) it.place = fmt::format("unix {}", text_of(value));
-    if (field.nla_type == UNIX_DIAG_UID) it.owner = front_of<UserId>(value);
-    rest = rest.subspan(std::min<std::size_t>(NLMSG_ALIGN(field.nla_len), rest.size()));
-  }
-  return it.place.empty() ? std::nullopt : std::optional(it);
-}
-
-// Whether any socket in those states that a process holds is `wanted`. Also if the kernel does not
-// say.
-bool may_have_socket(std::uint32_t states, const std::function<bool(ListedSocket)>& wanted) {
-  return std::ranges::any_of(std::array{AF_INET, AF_INET6, AF_UNIX}, [&](std::uint8_t family) {
-    Question request = question(family);
-    request.header.nlmsg_flags |= NLM_F_DUMP;
-    request.body.idiag_states = states;
-    const unix_diag_req local{.sdiag_family = AF_UNIX,
-                              .udiag_states = states,
-                              .udiag_show = UDIAG_SHOW_NAME | UDIAG_SHOW_UID};
-    if (family == AF_UNIX) std::memcpy(&request.body, &local, sizeof local);
-    const FileDescriptor kernel(open_diagnostics());
-    send(kernel.get(), &request, sizeof request, 0);
-    ByteArray<8192> block{};
-    for (ssize_t got = 0;
-         (got = recv(kernel.get(), block.data(), block.size(), MSG_DONTWAIT)) > 0;) {
-      for (ByteSpan rest = ByteSpan(block).first(got); !rest.empty();) {
-        const auto header = front_of<nlmsghdr>(rest);
-        if (header.nlmsg_type != SOCK_DIAG_BY_FAMILY) return header.nlmsg_type != NLMSG_DONE;
-        const auto one = read_listed(family, rest.first(header.nlmsg_len).subspan(sizeof header));
-        if (one && wanted(*one)) return true;
-        rest = rest.subspan(std::min<std::size_t>(NLMSG_ALIGN(header.nlmsg_len), rest.size()));
-      }
+// Whether a process holds open a connection that was accepted at that port. One that its peer has
+// half-closed may still be getting its answer. Also if the kernel does not say.
+bool may_serve_anyone(std::uint8_t family, std::uint16_t port) {
+  Question request = question(family);
+  request.header.nlmsg_flags |= NLM_F_DUMP;
+  request.body.idiag_states = (1U << TCP_ESTABLISHED) | (1U << TCP_FIN_WAIT1) |
+                              (1U << TCP_FIN_WAIT2) | (1U << TCP_CLOSE_WAIT);
+  request.body.id.idiag_sport = htons(port);
+  const FileDescriptor kernel(open_diagnostics());
+  send(kernel.get(), &request, sizeof request, 0);
+  ByteArray<8192> block{};
+  for (ssize_t got = 0; (got = recv(kernel.get(), block.data(), block.size(), MSG_DONTWAIT)) > 0;) {
+    for (ByteSpan rest = ByteSpan(block).first(got); !rest.empty();) {
+      Answer one{};
+      std::memcpy(&one, rest.data(), std::min(sizeof one, rest.size()));
+      if (one.header.nlmsg_type != SOCK_DIAG_BY_FAMILY) return one.header.nlmsg_type != NLMSG_DONE;
+      if (has_file(one.body)) return true;
+      rest = rest.subspan(std::min<std::size_t>(NLMSG_ALIGN(one.header.nlmsg_len), rest.size()));
     }
-    return true;
-  });
-}
-
-// Whether a connection is held open that any listener of that user's has accepted. The kernel does
-// not say which listeners are one program's.
-bool may_serve_anyone(UserId user) {
-  std::set<std::string> places;
-  const auto note = [&](ListedSocket it) {
-    if (it.owner == user) places.insert(std::move(it.place));
-    return false;
-  };
-  return may_have_socket(1U << TCP_LISTEN, note) ||
-         may_have_socket(kOpenStates,
-                         [&](const ListedSocket& it) { return places.contains(it.place); });
+  }
+  return true;
 }
 
 // The kernel forgets whose a closed socket was as soon as its FIN is acknowledged. This drops every
@@ -287,7 +234,10 @@ std::size_t SystemLoop::unattended_callers(const SocketAddress& address) {
   if (endpoint == nullptr || !endpoint->is_loopback()) return 0;
   const auto listener = find_socket(*endpoint, {});
   if (!listener || listener->idiag_rqueue == 0) return 0;
-  return may_serve_anyone(listener->idiag_uid) ? 0 : listener->idiag_rqueue;
+  // A program may listen at one port in each family.
+  const bool serves =
+      may_serve_anyone(AF_INET, endpoint->port) || may_serve_anyone(AF_INET6, endpoint->port);
+  return serves ? 0 : listener->idiag_rqueue;
 }
 
 bool SystemLoop::seen_listening(const SocketAddress& address) {

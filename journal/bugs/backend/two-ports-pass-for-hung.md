@@ -12,13 +12,12 @@
 
 **Cost.** On a host whose other backends have visitors, a frozen one needs `--health` to be found, as in 0.4.0. Each connection takes one small allocation more.
 
-**Left in 0.4.1.** A worker that was held for a minute through a port which the host did not know, or at another port through a draining 0.4.0, passed for hung.
+**Left.** A worker that is held for a minute through a port which the host does not know, or at another port through a draining 0.4.0, passes for hung.
 Only the program's table of open files links its listeners, and a host may not read another user's. To excuse any connection on the machine would find no hang at all.
+`test_a_backend_that_is_held_through_a_port_unknown_to_its_host_is_well` is expected to fail.
 
-**The second fix.** The kernel does say which user made each listener. A connection that is open at any TCP or Unix listener of the same user now excuses the backend, and nothing else does.
-The host's own count of its visitors is gone, and so is the excuse for a process that drains. Connections are matched by port or name, and not by their own user, since nginx's workers accept on root's listeners.
+**Built for 0.5.0, and taken out.** The kernel does say which user made each listener. `two-ports-pass-for-hung.patch` excuses a backend while any TCP or Unix listener of the same user has a connection open.
+That ended the false verdict. But root usually has such a connection, so a frozen server of root's, or of a desktop's user, never yielded. The test passed only once each server had a user of its own.
+It traded a rare false verdict for a common missed one. Removing the check would miss them all.
 
-That finds more hangs on a host with several backends under users of their own. It finds fewer where a user has other servers with open connections, as root usually has. Those need `--health`.
-Removing the check altogether would have saved about 150 lines, and left no check for a backend that speaks no HTTP.
-
-**Test.** `test_deaf_backends.py::test_a_frozen_backend_yields_and_one_that_a_visitor_holds_does_not`. It holds the worker at another port, at a Unix socket, through a replaced process, and at both kinds of place where the host does not know them. It has no second family.
+**Test.** `test_deaf_backends.py::test_a_frozen_backend_yields_and_one_that_a_visitor_holds_does_not`. Without the fix it fails for another port, a Unix socket and a replaced process. It has no second family.

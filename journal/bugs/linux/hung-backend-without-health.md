@@ -14,6 +14,6 @@ If callers wait for a minute, with none accepted and no such connection, the bac
 **Cost.** One more question to the kernel every 5 s for each backend. A server that accepts less than once a minute on purpose is now unwell.
 
 **What still needs `--health`.** A backend that accepts and then hangs, as any does behind a proxy or `run --publish`. Without its protocol, that looks like one that has nothing to say.
-So does one that hangs with a connection open, until that is reset, or while [another listener of its user](../backend/two-ports-pass-for-hung.md) has one. Unix sockets and other machines are not looked at.
+So does one that hangs with a connection open, until that is reset, or while another backend of the host has a visitor. Unix sockets and other machines are not looked at.
 
 **Tests.** `test_deaf_backends.py`, which failed without the fix, and `DeafListener.*`.

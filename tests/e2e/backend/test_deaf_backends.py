@@ -8,18 +8,14 @@ import sys
 import tempfile
 import time
 
-import pytest
 from harness import PATIENCE, eventually, read_exactly
+from harness.known import known_issue, promised
 from harness.replicas import Replicas, service_of, visit
 from harness.servers import running
 
-pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="each server is a user of its own")
-
 ONE_AT_A_TIME = """
-import contextlib, os, select, socket, sys, time
+import contextlib, select, socket, sys, time
 port, path = int(sys.argv[1]), sys.argv[2]
-os.chmod(os.path.dirname(path), 0o777)
-os.seteuid(100_000 + port)
 servers = [socket.create_server(("127.0.0.1", each)) for each in (port, port + 1)]
 servers.append(socket.create_server(path, family=socket.AF_UNIX))
 print(flush=True)
@@ -57,20 +53,6 @@ def host_of_held_server(lab, network, client, port, half_closed=False):
     return held
 
 
-def host_of_server_held_elsewhere(lab, network, client, port):
-    """The worker is held at a port that the host does not know, and a visitor waits."""
-    targets = start_server(lab)[1]
-    held = lab.host(network, {7: targets[7]})
-    kind, place = targets[port].split(":")
-    holder = lab.enter_context(socket.socket(socket.AF_UNIX if kind == "unix" else socket.AF_INET))
-    holder.settimeout(PATIENCE)
-    holder.connect(place if kind == "unix" else (kind, int(place)))
-    holder.sendall(b"x")
-    assert read_exactly(holder, 1) == b"x"
-    lab.enter_context(client.connect(held.address, 7)).sendall(b"x")
-    return held
-
-
 def successor_of_held_host(lab, network, client):
     """The worker is held through the process that drains, and a visitor waits at another port."""
     site, targets = Replicas(lab, network), start_server(lab)[1]
@@ -90,18 +72,13 @@ def successor_of_held_host(lab, network, client):
 
 def test_a_frozen_backend_yields_and_one_that_a_visitor_holds_does_not(lab, network, client):
     held = {port: host_of_held_server(lab, network, client, port) for port in (7, 8, 9)}
-    for port in 8, 9:
-        held[f"unknown {port}"] = host_of_server_held_elsewhere(lab, network, client, port)
     answering = host_of_held_server(lab, network, client, 7, half_closed=True)
     successor = successor_of_held_host(lab, network, client)
     site, (server, targets) = Replicas(lab, network), start_server(lab)
-    other = f"--port=9={start_server(lab)[1][7]}"
-    first = site.start("first", f"--port=7={targets[7]}", f"--port=8={targets[8]}", other)
+    first = site.start("first", f"--port=7={targets[7]}", f"--port=8={targets[8]}")
     assert first.address == site.address
     standby = site.start("standby", "--standby")
     eventually(lambda: service_of(standby).get("standing_by"))
-    # A visitor to another user's server excuses nothing.
-    lab.enter_context(client.connect(site.address, 9))
     server.send_signal(signal.SIGSTOP)
     os.waitpid(server.pid, os.WUNTRACED)
     # So that the held ones would be found first.
@@ -116,3 +93,20 @@ def test_a_frozen_backend_yields_and_one_that_a_visitor_holds_does_not(lab, netw
         server.send_signal(signal.SIGCONT)
         assert read_exactly(waiting, 1) == b"x"
     eventually(lambda: visit(client, site.address).by == "first")
+
+
+@known_issue
+def test_a_backend_that_is_held_through_a_port_unknown_to_its_host_is_well(lab, network, client):
+    targets = start_server(lab)[1]
+    host = lab.host(network, {7: targets[7]})
+    elsewhere = ("127.0.0.1", int(targets[8].split(":")[1]))
+    holder = lab.enter_context(socket.create_connection(elsewhere, PATIENCE))
+    holder.sendall(b"x")
+    assert read_exactly(holder, 1) == b"x"
+    lab.enter_context(client.connect(host.address, 7)).sendall(b"x")
+    end = time.monotonic() + 2 * PATIENCE
+    while time.monotonic() < end:
+        ailment = service_of(host).get("unwell", "")
+        with promised():
+            assert "accepted no connection" not in ailment
+        time.sleep(1)
