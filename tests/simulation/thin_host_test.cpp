@@ -1,5 +1,6 @@
 // A host's thin line is full, and its queue holds a few packets.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "small_network.h"
 #include "support/setting.h"
@@ -60,6 +61,38 @@ TEST(ThinHost, ResumesItsSessionsBeforeItTakesNewVisitorsWhenItsGuardDies) {
 TEST(ThinHost, ResumesItsSessionsBeforeItTakesNewVisitorsWhenTheClientsGuardDies) {
   for (std::uint64_t seed = 1; seed <= setting("LH_SCHEDULES", 12); ++seed)
     EXPECT_EQ(streams_left(&SmallNetwork::clients_guard, seed), kSessions) << seed;
+}
+
+bool standby_takes_over(double up_mbit, std::uint64_t seed) {
+  SmallNetwork network(seed, "", false, "queue_ms = 300\n");
+  const Secret& service = network.services[0];
+  launch<Host>(
+      network.other,
+      {.network = network.cast.network,
+       .state = kState,
+       .services = {{.name = "spare", .key = service, .precedence = Precedence::kStandby}}});
+  Machine& home = network.host.node.machine;
+  home.set_line({.up_mbit = 20, .down_mbit = 8});
+  network.run_for(15s);
+  network.answer_size = 1 << 30;
+  std::uint8_t identity = 0;
+  while (identity < 16) network.hold_stream(service, identity++);
+  network.run_for(3s);
+  home.set_line({.up_mbit = up_mbit, .down_mbit = 8});
+  for (; identity < 48; network.run_for(250ms)) {
+    network.call(service, identity++, [](Call& /*call*/) {});
+    const Acting acting(network.other.node);
+    if (inside<Host>(network.other).require("spare").serving()) return true;
+  }
+  return false;
+}
+
+// A known issue: the promise is expected to fail.
+TEST(ThinHost, CanPassForFrozenAsItsFullLineSlowsDown) {
+  ASSERT_FALSE(standby_takes_over(20, 1));
+  bool taken = false;
+  for (std::uint64_t seed = 1; seed <= 8 && !taken; ++seed) taken = standby_takes_over(1, seed);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(taken), "taken");
 }
 
 }  // namespace
