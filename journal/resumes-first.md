@@ -50,4 +50,3 @@ In the simulation, when it is the host's own guard that dies, 1 of 64 seeds lose
 ## Left
 
 - Resumes still share the points' queues, so a flood far above the host's capacity can keep one out.
-- The cap on head starts has no test of its own.
