@@ -47,6 +47,7 @@ The warm-up has become harder. The simulation's new clients used to pass for res
 - **A first try for six seats of nine,** with the rest left to the gate. We expected a third less publishing in the worst minutes. It gained nothing that shows through the noise, and would leave seats empty at a rollover.
 - **A baseline that followed the median down quickly.** It served the simulation, whose links all take 50 ms. A unit test with paths of 300 to 600 ms let 19 jobs a minute through a calm network: such a baseline sinks to the luckiest paths, and a fifth of all medians then look late.
   So the baseline is now the least of a mean of 32, and the margin grows with the paths' own deviation.
+- **Gating the first audit after an outage.** It is how a host learns that another has taken over. A host that returns finds its guard strained, so 8 of 100 services still had two hosts 45 s later. That audit, and the Put to a seat that shows another descriptor, now pass the gate by.
 
 ## Limits
 

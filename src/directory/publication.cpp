@@ -333,10 +333,11 @@ void Publication::acknowledge() {
   }
 }
 
-std::vector<Publication::Holder*> Publication::idle_holders() {
+std::vector<Publication::Holder*> Publication::idle_holders(Haste haste) {
   std::vector<Holder*> idle;
   for (Holder& one : holders_) {
-    if (one.holding && !one.waiting && !context_.rings.is_down(one.id)) idle.push_back(&one);
+    const bool is_free = !one.waiting || (one.ticket && haste == Haste::kPrompt);
+    if (one.holding && is_free && !context_.rings.is_down(one.id)) idle.push_back(&one);
   }
   return idle;
 }
@@ -346,13 +347,13 @@ Duration Publication::audit_gap() const {
 }
 
 // Nothing tells a service when its directories lose their disks, or another host takes its place.
-void Publication::audit() {
+void Publication::audit(Haste haste) {
   audit_at_ = Time::max();
-  std::vector<Holder*> idle = idle_holders();
+  std::vector<Holder*> idle = idle_holders(haste);
   // A rival writes to no spare while the seats work.
   if (!short_of_seats())
     std::erase_if(idle, [this](const Holder* one) { return !seating_.has(one->id); });
-  if (!idle.empty()) ask(*idle[context_.random.below(idle.size())], audit_request());
+  if (!idle.empty()) ask(*idle[context_.random.below(idle.size())], audit_request(), haste);
 }
 
 // A large toll is paid only when two directories ask it, or there is no quorum without the one
@@ -378,8 +379,9 @@ void Publication::pay_tolls() {
   };
 }
 
-void Publication::ask(Holder& holder, const wire::DirectoryRequest& request) {
+void Publication::ask(Holder& holder, const wire::DirectoryRequest& request, Haste haste) {
   holder.waiting = true;
+  holder.ticket.reset();
   holder.turn.reset();
   Task send = [this, &holder, encoded = wire::encode(request)] {
     holder.ticket.reset();
@@ -391,7 +393,8 @@ void Publication::ask(Holder& holder, const wire::DirectoryRequest& request) {
   };
   // The first try has had its turn as a whole.
   if (!settled_) return send();
-  if (!has_quorum()) {
+  // A seat that has another descriptor may be the only sign that a second host serves.
+  if (!has_quorum() || haste == Haste::kPrompt || holder.has_moved_on) {
     holder.turn = std::make_unique<Turnstile::Turn>(context_.repairs, false, std::move(send));
     return;
   }

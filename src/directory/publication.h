@@ -67,8 +67,9 @@ class Publication {
   // Asks again now wherever it was going to later. It also checks on one holder within `spread`,
   // unless the last call did so lately: an overloaded network seems to come back over and over.
   void retry(Duration spread);
-  // Checks on one holder now, in place of the next routine check.
-  void audit();
+  // Checks on one holder, in place of the next routine check. A prompt one passes the gate by.
+  enum class Haste : std::uint8_t { kLeisurely, kPrompt };
+  void audit(Haste haste = Haste::kLeisurely);
 
   // A directory holds this valid descriptor, and so will not take ours. Its count is no lower.
   Callback<const wire::Descriptor&> on_outbid;
@@ -131,11 +132,11 @@ class Publication {
   Time offer_to_spares();
   Time offer(Holder& holder);
   void acknowledge();
-  std::vector<Holder*> idle_holders();
+  std::vector<Holder*> idle_holders(Haste haste);
   Duration audit_gap() const;
   void pay_tolls();
 
-  void ask(Holder& holder, const wire::DirectoryRequest& request);
+  void ask(Holder& holder, const wire::DirectoryRequest& request, Haste haste = Haste::kLeisurely);
   void take(Holder& holder, Time asked, const std::optional<Bytes>& bytes);
   Holder& holder(const NodeId& id);
   bool counts(const Holder& holder) const;

@@ -104,9 +104,9 @@ void Publisher::retry(Duration spread) {
   review();
 }
 
-void Publisher::audit_one() {
+void Publisher::audit_one(Publication::Haste haste) {
   for (auto& [period, volume] : volumes_) {
-    if (period == current_period() && volume.publication) volume.publication->audit();
+    if (period == current_period() && volume.publication) volume.publication->audit(haste);
   }
 }
 

@@ -68,7 +68,7 @@ class Publisher {
   // `spread`.
   void retry(Duration spread = 0s);
   // Another host may have published: ask one directory of the current period what it holds.
-  void audit_one();
+  void audit_one(Publication::Haste haste = Publication::Haste::kPrompt);
 
   Status status() const;
   // The last that was sealed for that period, or shown by a directory; 0 if there is none.

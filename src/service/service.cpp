@@ -382,7 +382,8 @@ void Service::audit_later() {
   audit_.start(origin_.random().between(0s, upkeep_.pace.spread()), [this] {
     const std::size_t seats = origin_.roster()->parameters().most_seats();
     // Each call asks one that has not been asked.
-    for (std::size_t asked = 0; asked < seats; ++asked) publisher_.audit_one();
+    for (std::size_t asked = 0; asked < seats; ++asked)
+      publisher_.audit_one(Publication::Haste::kLeisurely);
   });
 }
 

@@ -376,6 +376,20 @@ TEST(Publisher, ACopyBeyondTheQuorumWaitsAtTheGateOnlyWhileThereIsOne) {
   EXPECT_EQ(scene.publisher()->status().trouble, "");
 }
 
+TEST(Publisher, ARivalIsFoundAfterAnAbsenceThoughTheGateIsShut) {
+  Scene scene({.only_service_arcs = true});
+  scene.published();
+  scene.publish(scene.other_host);
+  scene.run(2s);
+  const UpkeepGate::Ticket long_job(scene.gate, UpkeepGate::Job::kCheck, 1'000'000, [] {});
+  for (int seat = 0; seat < 7; ++seat) scene.publisher()->audit_one(Publication::Haste::kLeisurely);
+  scene.run(2s);
+  ASSERT_EQ(count_of(scene.publisher()->status().revision), 1U);
+  scene.publisher()->audit_one();
+  scene.run(2s);
+  EXPECT_EQ(count_of(scene.publisher()->status().revision), 3U);
+}
+
 // Services on one host, which lets two descriptors out at once.
 struct Host {
   Host(Scene& scene, int services)
