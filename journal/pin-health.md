@@ -76,6 +76,7 @@ So the failures are cured, the tail is not, and a surge costs about 5%. The larg
 - **Left open:** a load that grows slowly becomes usual. It can then move a host from a guard that carries under a quarter of its weight. That was not tried.
 - For a host that is short of CPU, four times its own delay in running is taken off each lateness.
 - A host's idle second link backs off in a loss on its own line, as a dial does, and was blamed in 2 runs of 7. `StallCheck` now looks at the other links for it.
+- On links of 250 ms, an echo waited a round trip behind its own client's slow start, and clients left sound guards: up to 17 moves and 17 failed visits in 800. Three round trips are now excused for what a link has over 50 ms, and none moved on six seeds. So a far pin must be later before it is left. The eleven loads were not tried on long links.
 - The queue that an echo states is left out, since a guard that holds a heavy link's forks reports the origin's own doing there.
 
 Delaying a guard by 60 ms for 2 s now moves its hosts, where 0.4.1 needed 0.5 s and under 100 cells a second. By the thresholds, timing a session through that delay confirms the guard as cheaply. Neither was measured, nor was what a hostile second guard gains.

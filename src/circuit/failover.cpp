@@ -15,6 +15,17 @@ constexpr double kPartsOfWeight = 4;
 // A vanguard whose quickest answer took longer than this many usual ones was late even then.
 constexpr int kFarthestVanguard = 3;
 
+// TCP sends a burst in slow start, and an echo behind it waits for whole round trips. The limits
+// allow for that on a link of this length, and a longer one needs more.
+constexpr int kRoundTripsBehindBurst = 3;
+constexpr Duration kShortLink = 50ms;
+
+// What an echo may take with no fault of the pin's.
+Duration excused(const PinHop& pin, Duration quickest) {
+  const Duration longer = quickest - (pin.is_guard() ? 1 : 2) * kShortLink;
+  return quickest + kRoundTripsBehindBurst * std::max(longer, 0ns);
+}
+
 PinHop hop_of(const Trunk& trunk) { return {trunk.path().front(), trunk.path().back()}; }
 
 }  // namespace
@@ -91,7 +102,7 @@ void Failover::asked(Trunk& trunk, Duration own_delay) {
     suspect.trunk = trunk.shared_from_this();
     suspect.since = now();
     suspect.cells_before = context_.links.load(pin.guard).cells;
-    review_after(pin, quickest(pin) + grace(pin));
+    review_after(pin, excused(pin, quickest(pin)) + grace(pin));
   }
 }
 
@@ -99,7 +110,7 @@ void Failover::answered(Trunk& trunk, Duration taken) {
   const PinHop pin = hop_of(trunk);
   // A vanguard's echo has passed the guard too.
   const Duration guards = pin.is_guard() ? 0s : health_.lateness(PinHop::of_guard(pin.guard));
-  health_.note_answer(pin, taken - quickest(pin) - guards);
+  health_.note_answer(pin, taken - excused(pin, quickest(pin)) - guards);
   load_of(pin.guard).note_answer(health_.lateness(pin) <= policy_.limit, now());
   if (suspects_.contains(pin)) review_after(pin, 0s);
   if (const auto next = std::exchange(next_sample_, {}).lock()) sample(*next);
@@ -116,7 +127,7 @@ void Failover::review(PinHop pin) {
   Suspect& suspect = suspects_.at(pin);
   Trunk& trunk = *suspect.trunk;
   if (trunk.ended()) return dismiss(pin);
-  const Duration overdue = trunk.owed_for() - quickest(pin);
+  const Duration overdue = trunk.owed_for() - excused(pin, quickest(pin));
   health_.note_overdue(pin, overdue >= grace(pin) ? overdue : 0s);
   switch (health_.verdict(pin)) {
     case PinHealth::Verdict::kSilent:
