@@ -25,8 +25,9 @@ The last row is within the noise, so the spread stays.
 |---|---|---|---|---|---|
 | 0.4.1 | 7001; 7002 | 125; 135 s | 2; 1% | 97; 99 | 2; 2 |
 | Now | 7001; 7002; 7003 | 15; 25; 25 s | 99.4; 97; 98% | 0; 0; 0 | 0; 0; 0 |
+| Now, with all else of this release | 7004 | 15 s | 99.1% | 0 | 0 |
 
-The last two runs ended at 130 s. Seed 7002 also had [a patch that was not kept](spare-stems.patch).
+The last three runs ended at 130 s. Seed 7002 also had [a patch that was not kept](spare-stems.patch).
 
 On real processes, on four cores of a busy machine, a host with 2,000 services was killed and started twice. It called all reachable after 9.8 and 10.4 s with 0.4.1, and after 10.4 and 9.9 s now.
 With the gate's first rule of growth that took 19.3 and 19.8 s, so the rate now grows faster while no queue has been seen. So saved points gain nothing in time where the network has room. The first starts took 11.3 s with 0.4.1, and 11.9 and 16.5 s now.

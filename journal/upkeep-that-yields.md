@@ -35,10 +35,11 @@ It is 75% wider with these periods of 10 minutes, and 25% with the usual four ho
 |---|---|---|---|---|
 | 0.4.1 | 7001; 7002; 7003 | 72.7; 72.5; 73.6% | 67; 62; 63% | 5; 0; 0 |
 | Now | 7001; 7003 | 97.4; 96.6% | 100; 93% | 35; 29 |
+| Now, with the quicker growth and all else of this release | 7004 | 96.7% | 99.8% | 71 |
 | Now, with 0.4.1's warm-up | 7002 | 96.5% | 98% | 1 |
 
-The goal of 98% is missed. Of those false errors, 33 and 18 are `not_found`, and those that we looked at are from the first seconds, for services that had yet to publish.
-The warm-up has become harder. The simulation's new clients used to pass for restarted ones, and most built no stems in a full network. Now they build them, as real new clients do. The last row undoes that, and also has [this patch](spare-stems.patch).
+The goal of 98% is missed. Of those false errors, 33, 18 and 71 are `not_found`, and those that we looked at are from the first seconds, for services that had yet to publish.
+The warm-up has become harder. The simulation's new clients used to pass for restarted ones, and most built no stems in a full network. Now they build them, as real new clients do. The gate's quicker growth may add to it, and we did not measure that apart. The last row undoes the stems, and also has [this patch](spare-stems.patch).
 
 `surge-small` served 42,409 visits over seven seeds, against 42,875, and fewer on six of them. Hosts do almost no upkeep there, and we found no cause.
 
