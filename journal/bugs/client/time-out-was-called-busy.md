@@ -11,4 +11,4 @@ for the directories' word, was told `no_quorum` though no lookup had failed.
 
 **Left.** The wait itself, behind a transfer on a thin line, is a known issue.
 
-**Tests.** `CallVerdict.*`.
+**Tests.** `CallVerdict.*`. `test_an_upload_over_a_thin_line_leaves_its_visitor_an_answer` expected that `busy`, which stood for a session that was alive after 29 s. It now expects `timeout`, and checks those two facts itself.

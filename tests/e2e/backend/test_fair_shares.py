@@ -10,7 +10,7 @@ from contextlib import suppress
 from harness import SocksError, echo, eventually, known_issue, promised, read_exactly
 from harness.home_line import HomeLine
 
-BUSY = 6
+TIMEOUT, BUSY = 3, 6
 
 
 def test_a_service_with_many_streams_leaves_files_for_the_others(lab, network, client):
@@ -66,8 +66,8 @@ def test_an_upload_over_a_thin_line_leaves_its_visitor_an_answer(lab):
     network, received = lab.network(relays=12, authorities=1), []
 
     def swallow(stream):
-        while data := stream.recv(1 << 16):
-            received.append(len(data))
+        while stream.recv(1 << 16):
+            received.append(time.monotonic())
 
     def pour(stream):
         with suppress(OSError):
@@ -86,9 +86,13 @@ def test_an_upload_over_a_thin_line_leaves_its_visitor_an_answer(lab):
     with ThreadPoolExecutor() as pool:
         # Its request leaves before it is confirmed.
         page = pool.submit(client.curl, f"http://{address}/", "-w", " %{http_code}", http=True)
+        began = time.monotonic()
         try:
             client.connect(address, 80).close()
         except SocksError as error:
-            assert error.code == BUSY
-        assert page.result().stdout[-3:] in (b"200", b"503")
+            # The host has not said busy. The connection has had its whole time on a live session.
+            assert error.code == TIMEOUT
+            assert began + 29 <= time.monotonic() < received[-1] + 6
+        answer = page.result().stdout
+        assert answer[-3:] == b"200" or (answer[-3:] == b"504" and b"other transfers" in answer)
     assert "a guard does not answer" not in host.log.read_text()
