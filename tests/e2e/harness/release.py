@@ -62,7 +62,8 @@ class Release:
         status = run("network", "status", "--json", "--state", authorities[0].state).stdout
         if json.loads(status)["parameters"].get("start.fixes1") == "founding":
             return
-        for authority in authorities:
+        # A bare quorum, since a further vote could come too late.
+        for authority in authorities[:3]:
             run("authority", "vote", "set", "start.fixes1", "soon", "--state", authority.state)
 
     def host(self) -> Host:
