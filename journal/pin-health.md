@@ -85,4 +85,7 @@ Delaying a guard by 60 ms for 2 s now moves its hosts, where 0.4.1 needed 0.5 s 
 
 `positions` in the report shows where the tail is. In the runs with a p99 over 3 s that were looked at, most slow visits met the relay as a middle, a point or a rendezvous point, where no pin's health helps. Late signals are the tried answer.
 
+On an idle network with links of 250 ms, some visits fail as `busy` or `overloaded` in 5 runs of 40, against 3 of 78 before. With the new echoes switched off it is 4 of 60, so they may add to it. The cause is not known.
+The allowance for long links came after all the figures above. With it, seed 7 of `slow-relays` has a p99 of 3.8 s and seed 8 of `slow-machine` 2.9, with no failure.
+
 The mechanism grew, from 1,155 lines to 1,685. `StallCheck` stays because lateness may not move a loaded host, and one whose guard dies must still leave within seconds. `Origin` keeps its heartbeats.
