@@ -51,11 +51,13 @@ Secret parse(const Path& path, std::string_view text, std::string_view kind) {
 std::optional<Secret> load_key(const Path& path, std::string_view kind) {
   auto content = read_file(path);
   if (!content) return std::nullopt;
-  // That may have been only a part.
-  wipe(*content);
-  remove_linked_draft(path);
-  content = read_file(path);
-  if (!content) return std::nullopt;
+  // That may have been only a part. But a pipe can be read only once.
+  if (std::error_code gone; is_regular_file(path, gone)) {
+    wipe(*content);
+    remove_linked_draft(path);
+    content = read_file(path);
+    if (!content) return std::nullopt;
+  }
   const SecretText line{lower_case(text_of(*content))};
   wipe(*content);
   return parse(path, line.text, kind);
