@@ -143,6 +143,7 @@ and what went wrong. Today's figures are under `docs/`.
 | [code-reading](code-reading.md) | Model-written readings of the code, against the protocol and the libraries' manuals |
 | [second-reading](second-reading.md) | Pins, forks, handshakes, `run` and the replaced fault tests, read by one who wrote none of them |
 | [loosened-tests](loosened-tests.md) | Tests, checkers and promises that were changed, and whether each is as strict |
+| [changed-tests-0.5.0](changed-tests-0.5.0.md) | A second reading of each test that changed after 0.4.1 |
 | [planted-faults](planted-faults.md) | Forty slips chosen without reading the tests, and the eleven that survived |
 | [outside-check](outside-check.md) | Every promise, judged from a record of real daemons under faults |
 | [rig-runs-of-0.4.1](rig-runs-of-0.4.1.md) | The rig's scenarios on that release, and what each showed |

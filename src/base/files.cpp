@@ -145,7 +145,7 @@ void remove_linked_draft(const Path& path) {
     std::ignore = rename(draft.c_str(), path.c_str());
   }
   for (auto* secret : {&whole, &part}) {
-    if (*secret) explicit_bzero((*secret)->data(), (*secret)->size());
+    if (*secret && !(*secret)->empty()) explicit_bzero((*secret)->data(), (*secret)->size());
   }
 }
 
