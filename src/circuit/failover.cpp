@@ -159,6 +159,8 @@ bool Failover::awaits_guard(const PinHop& pin) const {
 }
 
 bool Failover::is_excused(const PinHop& pin) const {
+  // Nobody is waiting, and idle clients are so many that their trials would be a load of their own.
+  if (context_.followers.empty() && context_.carriers.empty()) return true;
   // In an overload every pin is late, and moves would only add to it.
   const auto guard = trunks_.find(pin.guard);
   if ((guard && guard->rations()) || now() < histories_.at(pin).next_trial) return true;

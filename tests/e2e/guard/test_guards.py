@@ -53,8 +53,8 @@ def test_a_host_notices_the_silence_of_a_standby_that_still_carries_its_points(l
 
 def test_a_host_that_states_its_capacity_uses_as_many_guards_as_that_takes(lab, network, client):
     source = "127.203.0.11"
-    # Each relay weighs 2.5 MB/s.
-    flags = ["--capacity", "4MB/s", "--source", source]
+    # Each relay weighs 2.5 MB/s. Any host has three links: one of them is to its second guard.
+    flags = ["--capacity", "6MB/s", "--source", source]
     host = lab.host(network, {80: lab.site({"/": b"hello"})}, *flags)
 
     def guards_after_a_visit():
@@ -62,4 +62,4 @@ def test_a_host_that_states_its_capacity_uses_as_many_guards_as_that_takes(lab, 
         return len(network.neighbours(source))
 
     assert client.get(host.address) == b"hello"
-    eventually(lambda: guards_after_a_visit() > 2, "a second guard of one colour")
+    eventually(lambda: guards_after_a_visit() > 3, "more guards than any host has")
