@@ -20,7 +20,7 @@ set(LH_OPENSSL "" CACHE PATH "The prefix of a static OpenSSL 3.5 or later, if no
 set(openssl ${LH_OPENSSL})
 if(NOT openssl)
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS scripts/openssl)
-  execute_process(COMMAND ${PROJECT_SOURCE_DIR}/scripts/openssl OUTPUT_VARIABLE openssl
+  execute_process(COMMAND ${PROJECT_SOURCE_DIR}/scripts/openssl ${LH_HOST} OUTPUT_VARIABLE openssl
                   OUTPUT_STRIP_TRAILING_WHITESPACE COMMAND_ERROR_IS_FATAL ANY)
 endif()
 find_library(openssl_archive libcrypto.a PATHS ${openssl} PATH_SUFFIXES lib lib64
@@ -33,7 +33,7 @@ set(LH_AWS_LC "" CACHE STRING "The prefix of a static AWS-LC with renamed symbol
 set(aws_lc "${LH_AWS_LC}")
 if(aws_lc STREQUAL "")
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS scripts/aws-lc)
-  execute_process(COMMAND ${PROJECT_SOURCE_DIR}/scripts/aws-lc OUTPUT_VARIABLE aws_lc
+  execute_process(COMMAND ${PROJECT_SOURCE_DIR}/scripts/aws-lc ${LH_HOST} OUTPUT_VARIABLE aws_lc
                   OUTPUT_STRIP_TRAILING_WHITESPACE)
   if(NOT aws_lc)
     message(WARNING "AWS-LC could not be built, so handshakes will use libsodium and OpenSSL, "

@@ -15,12 +15,19 @@ and what went wrong. Today's figures are under `docs/`.
 | [hybrid-keys](hybrid-keys.md) | Where ML-KEM goes, and what documented calls cost |
 | [diet](diet.md) | Every message of a visit and of an idle hour, which went, and the floors |
 | [fewer-messages](fewer-messages.md) | Unmerged trials of a cheaper start for a service, and of fewer packets against the tail under loss |
+| [delayed-acknowledgements](delayed-acknowledgements.md) | Where a visit's packets go, an unmerged saving of an eighth, and BBR in the simulation |
 | [forks](forks.md) | Agreeing with pinned hops once, and why not datagrams |
 | [datagram-links](datagram-links.md) | Links over datagrams: a third fewer packets, and why TCP stays |
 | [ride](ride.md) | The hello in the lookup, and what a seat could do with it |
 | [key-blinding](key-blinding.md) | A new key for each period, and identities kept offline |
 | [taking-keys-back](taking-keys-back.md) | Superseding stolen signing keys with no mark on a certificate, and bounding what visitors remember |
 | [puzzle](puzzle.md) | The proof of work: its memory, its stamp and its effort |
+
+## Systems
+
+| File | Subject |
+|---|---|
+| [windows](windows.md) | A visitor for Windows: where the systems part, and what wine can show |
 
 ## Links and circuits
 
@@ -43,6 +50,7 @@ and what went wrong. Today's figures are under `docs/`.
 | [congestion](congestion.md) | Why a network with full links collapsed, and what keeps it up |
 | [shared-window](shared-window.md) | How TCP's repeats kept a large network down, and one window across links |
 | [silent-relays](silent-relays.md) | Noticing a relay that has gone silent |
+| [late-signals](late-signals.md) | A hop that says its next link is late, one owner of hedges, and replacing a slow point |
 | [pin-health](pin-health.md) | One judge of each guard and vanguard, and leaving a late one without a leak |
 
 ## The roster and the directory
@@ -74,13 +82,16 @@ and what went wrong. Today's figures are under `docs/`.
 | [overload](overload.md) | Why a starved network collapsed, and where it now says no |
 | [restarts](restarts.md) | Why a restart of the relays or of every node never ended, and where the tail of a cut goes |
 | [passes](passes.md) | Admitting visits at the guard: a shared bucket that leaked, and the lottery and price that replaced it |
-| [fork-queue](fork-queue.md) | Passing on a flood's forks only from spare bandwidth, which is not merged yet |
+| [fork-queue](fork-queue.md) | Passing on a flood's forks only from spare bandwidth |
+| [toll](toll.md) | What junk pays for a directory's space, and what an honest host then does |
 | [cuts](cuts.md) | Why a cut collapsed a large network: bursts of upkeep, and a measure of lag that missed long queues |
 | [cut-tail](cut-tail.md) | The slow visits across a cut by cause, their roofline, and what quicker hedges cost |
 | [early-data](early-data.md) | Sending a request before the rendezvous is complete |
 | [isolation](isolation.md) | Keeping one client's visits apart |
 | [session-records](session-records.md) | Resuming a session on a new circuit |
 | [session-windows](session-windows.md) | Stream windows, and the memory behind them |
+| [delay-window](delay-window.md) | A window that keeps its queue short, against a model of the path, and the first MiB |
+| [page-round-trips](page-round-trips.md) | A page of 83 requests in each browser, and its floors |
 | [truthful-replies](truthful-replies.md) | When to tell an application that it is connected |
 | [verdicts](verdicts.md) | Leases at introduction points, and the evidence that each error needs |
 | [thin-lines](thin-lines.md) | Why a live host was called offline: its own slow line, a slow guard, and a flood |
@@ -95,6 +106,7 @@ and what went wrong. Today's figures are under `docs/`.
 | File | Subject |
 |---|---|
 | [introduction-points](introduction-points.md) | Keeping and replacing introduction points |
+| [host-bandwidth](host-bandwidth.md) | A cap at the links, which moved a guard and was not shipped |
 | [admission](admission.md) | How a host learns what load it can take |
 | [crowds](crowds.md) | What limits the visits that one host can serve |
 | [host-loops](host-loops.md) | Several event loops behind one set of guards, and the next limits |
@@ -120,10 +132,12 @@ and what went wrong. Today's figures are under `docs/`.
 | [browser-and-connect](browser-and-connect.md) | Letting a browser and ssh in |
 | [names](names.md) | Who signs a list of names, when it is fetched, and what a browser does with a name |
 | [files-and-http](files-and-http.md) | `share` and `receive`, and the HTTP library |
+| [tip-drop-and-start-page](tip-drop-and-start-page.md) | A source with no terminal: the launcher, true progress, a network in a package, and the mirror |
 | [share-downloaders](share-downloaders.md) | What download programs send, and why a version is in the link |
 | [running-any-program](running-any-program.md) | Catching every connection and name of a program, and whose keys a caller gets |
 | [operating-a-network](operating-a-network.md) | Votes, restarts and the package |
 | [library](library.md) | A C interface that is hard to misuse, its speed, and keys for any number of contacts |
+| [new-address](new-address.md) | How a node learns that its machine has moved |
 | [sleep](sleep.md) | Stopping a node's clock, and a host with no pulse |
 | [idle](idle.md) | The floors of an unused node's traffic and wake-ups, and the designs that came near them |
 
@@ -138,6 +152,7 @@ and what went wrong. Today's figures are under `docs/`.
 | [hostile-tests](hostile-tests.md) | Rogue relays and fuzzers, and what they found |
 | [faults](faults.md) | The directory on real processes, under faults |
 | [scale](scale.md) | Thousands of nodes in a process, and what broke |
+| [tenth-with-slow-relays](tenth-with-slow-relays.md) | Whether 45 workers carry a tenth of the target |
 | [whole-target-0.4.1](whole-target-0.4.1.md) | 609 machines: it held, and one slow machine cost the goals |
 | [simulation](simulation.md) | The whole network from a seed: where to cut, many threads, causes, and how true it is |
 | [code-reading](code-reading.md) | Model-written readings of the code, against the protocol and the libraries' manuals |

@@ -40,3 +40,9 @@ On the Xeon the cipher is now 37%, the kernel 24%, `malloc` 10% and copying 5%. 
 Those alone allow 8.7 Gbit/s on this processor, so 8 would leave nothing for queues, credit or fairness.
 
 Past 4,096 busy circuits the old slowdown returns, until the relay is given more `--memory`.
+
+## Longer turns, tried for 0.5.0
+
+On an EPYC with AVX-512, at 4.1 Gbit/s, the first touches of a channel, of its cipher and of libgcrypt's context took 10, 4 and 9%. So what looks like setting up the cipher for each cell is a cache miss.
+We let a bulk channel on a quick link send up to eight cells in a row, to share those misses ([the trial](delayed-acknowledgements-trials.patch), in `link_send.cpp`). **It was slower:** 2.85, 2.74 and 2.76 against 4.24, 3.59 and 3.35, in turn on a very busy machine.
+The builds differed by other commits too. Queues were deeper, `malloc` rose from 5 to 11%, and some circuits fell so far behind that they were still on GCM. The benchmark's senders queue only two cells, so it cannot show a gain from eight.

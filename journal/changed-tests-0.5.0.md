@@ -42,3 +42,33 @@ One new known issue is the price of a fix: with the window of dials, a confirmed
 | The cap on head starts | It has a test |
 | `PointSetTest` and `RestingHost` | As strict as before for one service. A host with 200 spare points to mend under lasting strain takes 17 minutes, where it took under 3 |
 | The flood tool | It stays in [a patch](fork-queue.md) |
+
+## From cc519e25 to 489ed535
+
+A model reader that wrote none of the changes read every difference to an existing test, checker, tool or scenario. New tests were only skimmed. Nothing was built or run. The weaker come first, worst first.
+
+| Test | Verdict | What changed, and what is no longer checked |
+|---|---|---|
+| The simulation's check `replies` | **Weaker** | If any machine group has a `relay_mbit`, an introduction that never left, or was lost before its point while the flooder thought its guard strained, is excused. The loss may have been at any hop. One such case also lifts the 10 s limit from all the others. The promise does count from the point, and 9.5 s from there stands. No test shows that the check still fails on such a network |
+| The flood tool | **Weaker** | A try was silent after 12 s. One that has left now gets 24 s to reach its point, and 12 s more there. So `silent` and `silent_at_point` fall with no change to the network. The rig's 12 s and `balanced` stand |
+| The two flood tests of `test_past_capacity.py` | **Weaker** in part | `silent == 0` left the expected failure, so nothing asks that unsent introductions ever get an outcome. Their new plain assertions are gains, but use the tool's longer waits, and not the promised 9 s from the point |
+| `test_windows.py::test_a_reset_is_never_a_clean_end_in_either_direction` | **Weaker** | The client is put to sleep before it is killed, so no running client is killed with a stream open. The stream outlasts the sleep, so the kill still causes the reset. Wine had left the socket open in 2 of 37 such kills. The guide still lists this promise as tested |
+| `Directory.WhenFull…`, `ChargesWorkForSpaceAsItFills`, `JunkThatPaysItsToll…` | **Weaker** | They moved to a network without `steady`. With it, they no longer show that a seat takes right work, refuses wrong work, or declines when full. Only the price is tested there |
+| `Fetch.CountsTheWaitForItsClientTowardsItsTime` | Unchanged in the end, but **doubtful** | It came to expect `timeout`, and went back to `no_quorum` after a later change. So it requires an answer that the known issues call wrong, and that issue has no expected failure |
+| `Measuring.NoneOfTenEqualRelaysWeighsAStepTooLittle` | Stricter on each seed, but **fewer seeds** | It asks of the least relay, and not the median, and the old code met that on none of 12 seeds. But it runs seeds 2 and 3, where the expected failure had 2 to 17. No run of 13 to 17 is recorded |
+| `LimitedGuard.VisitsBesideUploadsCanGetTooLittleOfItsRoom` | **Weaker** under sanitizers only | It is skipped there, so these visits beside uploads are not checked for memory errors. The plain build keeps every assertion |
+| `test_the_newsroom_guide` | Follows the tip drop's move from nginx to `receive` | 500 MB still arrives whole and cannot be fetched. The restart now spans half a request, and not half an upload: that a restart cuts a drop's uploads is a listed limit. A cut upload is in `test_tips.py`. Seizure and retiring run on the website, and not the drop |
+| `test_receive.py::test_every_part_with_content_is_stored` | Follows the new meaning of a `message` field | Another name takes its place. The changelog gives the step, and `test_tips.py` tests the field |
+| `test_a_client_resolves_nothing_and_dials_only_the_network` | Follows the watch on routes, and is as strict | It allows `getsockname` and a `NETLINK_ROUTE` socket, which reach only the kernel. The checks of destinations and raw sockets stand |
+| `Verdict.Table`, `CallVerdict.*` | As strict | A flag became a type. Every old row has its old error and time, and the new rows follow `overloaded` for whatever a full network explains |
+| `ManyTransfers.ToAClientLeaveTheirSessionsRoomToOpenMore`, `Windows.*`, the session's `Simulation.*` | As strict | An expected failure must now pass, in 10 s and not 40. No old window test changed. The checker excuses a visitor that crashed, which only the new test has outside harsh weather. Two new expected failures are listed |
+| `PeerWithJunk.CanFillASeatToItsLimitWithNoToll` | Follows copies no longer counting towards a seat's limit | Its successor requires that a service gets in and pays nothing. The bounds on the disk stand. The fixture's store is four times as large, since tolls begin at a quarter of the old share |
+| `RefusalTest.ARefusedPoolSparesOnlyAFewCircuitsForUpkeep` | Deleted with the wait for a spare stem | `UpkeepGateTest` covers what now paces upkeep |
+| `PointSetTest.UnderStrainSparePointsComeBack…` | Stricter | 2 minutes, where it was 17 |
+| The rig's record of faults | Follows a new kind of scenario | A throttle with no end now counts as lasting. No old scenario has one. The new ones that do are never calm, so rules for calm judge nothing in them |
+| Hedging, pins, links, fuzzers, `own_load_test.cpp`, the other scenarios | As strict | Renamed or moved, with the same limits, or given more cases |
+
+**Repairs,** each as the reader proposed. The check `replies` is as it was, so it again reports a broken promise when a guard holds a flood back. The flood tool gives a try 12 s to reach its point and 12 s there. Both flood tests ask for `silent == 0` again.
+A running Windows client is killed too, and a seat's toll is tested with `steady`. The fetch's false `no_quorum` is an expected failure. Measuring passed with `LH_SCHEDULES=17`, and one seed of the visits beside uploads runs under sanitizers.
+
+One change came after that reading, and has had no second reader. `test_nobody_past_the_guard_can_tell…` now allows today's release the tag that asks for late signals, in two messages, since its network has `steady`. Both releases must still show the same tags.

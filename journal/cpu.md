@@ -173,3 +173,7 @@ Neither attempt was kept. In the design study libipsec-mb's GCM had gained 15% o
 Sealing on further threads is still unbuilt.
 
 In the same runs a cold visit took 11.6, 11.3 and 11.8 ms in 0.3.0, and 9.5, 10.0 and 10.1 at 561cc002. With measuring off it took 10.0 in all three, so test downloads are not what is left.
+
+## Release 0.5.0
+
+At bdd0f240 a cold visit's profile was as flat as before: the kernel 45%, half of it waking, X25519 12%, `malloc` and `free` 4%, and no function of ours over 0.6%. We changed nothing for it.

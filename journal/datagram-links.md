@@ -18,7 +18,7 @@ At its full load, `cost-mix` went from 360 packets to 249.
 
 **We stay on TCP.** Datagrams save a third of the packets, for four times the memory and up to three times the CPU. They would replace nothing either: bridges need TCP, and without the shared window a restart served 8%.
 
-What TCP can have instead, none of which is built yet:
+What TCP can have instead. The first two [have since been tried](delayed-acknowledgements.md), the second with 150 ms:
 
 | Option | Gain | Cost |
 |---|---|---|
@@ -26,4 +26,4 @@ What TCP can have instead, none of which is built yet:
 | `TCP_RTO_MIN_US` of 50 ms | A lost cell crosses in 177 ms and not 323, on a real kernel | It harms a strained network, so only while lag is low |
 | `TCP_RTO_MAX_MS` of 1 s | The first slice after a heal takes 1.9 s and not 3.5 | Not tried with a limit on packets |
 
-The patch also has a model of BBR and of our 1,220-byte segments, which the simulator lacks. `tools/switch` exempts UDP from its limits, so it cannot judge datagrams.
+The simulator has since taken the patch's model of BBR. `tools/switch` exempts UDP from its limits, so it cannot judge datagrams.

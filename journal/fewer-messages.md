@@ -1,5 +1,7 @@
 # Fewer messages from clients and hosts: trials, none of them merged
 
+Since then the shared cell, the spared echo and delayed acknowledgements [have been built again](delayed-acknowledgements.md), in other forms.
+
 A restart of every node takes [165 s to mend](restarts.md), because each service's start costs about 650 packets. A visit at the target's mix costs about 355, and the goal is 250.
 All figures are simulated, on top of bec1e378, and are seed 1 alone unless said. *Medium* is 14 machines and 84 relays, with the same load for each relay.
 

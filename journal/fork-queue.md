@@ -1,14 +1,29 @@
 # A flood's forks wait for spare bandwidth
 
-**This is built and not merged.** [fork-queue.patch](fork-queue.patch) applies to the commit that added it. [Two things](#why-it-is-not-merged) hold it back.
-
 **The problem.** A flood that pays no work filled the relays' own lines. Guards passed on forks until their line queued, and each guard is also other origins' vanguard, so honest visits waited in the same queues.
 [The lottery](passes.md) hears only of full middles, which such a flood never reaches. With 100 links, a third to a half of the honest visits failed, some with a false `timeout` or `no_quorum`.
 
-**The choice.** `ForkQueue` gives each source a few forks that go at once. The rest go only when quiet cells have left some of the limit unused, and whoever has asked least goes first. It needs nothing of the origin, so it holds against a flooder who ignores our rules, and needs no capability.
-It comes from a trial on 2cc9557f, in which pricing a fork by the queue at the guard and at the next hop had starved the host, which asks for the most.
+**The choice.** `ForkQueue` passes forks on from spare bandwidth, the lightest source first, and new trunks behind all other forks. It needs nothing of the origin, and so no capability. [The rules](../docs/protocol/overload.md#origins-forks) are in the manual.
+All figures are simulated, and are the share of honest visits served. One seed differs from the next by about three points, so a smaller difference below is not shown to be real.
 
-All figures are simulated. Those down to "What is left" are of the first version, which counted every quiet cell against the limit. Each cell has three seeds, none of them tuned on.
+## The result
+
+| Seeds 31 to 33, not tuned on | Served | Before, on seeds 1 and 2 | Goal |
+|---|---|---|---|
+| `flood-8-links` | 100, 100, 100; p50 0.8 s | | 99.9; 1.2 s |
+| `flood-100-links` | 96.6, **91.3**, 95.2 | 76, 52 | 95 |
+| The same from 20 s on, together | 98.3 | | 99 |
+| `flood-8-subnets` | 97.5, **94.7**, **94.8** | | 95 |
+| `flood-400-links` | 93.7, 90.3, 89.1 | 66, and one that could not start | 81 |
+| No flood: 30 visits a second to 120 services, on the same relays | 96.7, 98.6, 96.9 | 86, 82 | |
+
+Those runs had the [unmerged patch](#the-fifth-promise) for busy. Without it, and after other changes on main, the same seeds gave 93.5, **88.9** and 96.9 from 100 links, 95.7, 97.5 and 97.4 from eight subnets, and 93.0, 91.6 and 95.6 from 400.
+
+The tool now starts after 10 s though some of its clients are not ready. A lone client that asks too much of a thin guard is served 485 visits, for 595 with no queue, and visits beside uploads 1,631 for 1,266. Those two are of a slightly earlier build.
+
+## The first version
+
+Each source had eight free forks, and all others waited in one queue. A trunk cost 16 cells of spare bandwidth.
 
 | Honest visits | 0.4.1 | With the queue |
 |---|---|---|
@@ -18,9 +33,7 @@ All figures are simulated. Those down to "What is left" are of the first version
 | The same: `timeout`, `no_quorum` and `rendezvous_failed` | 17 to 35 | 0 |
 | From 400 links | 65, 67%, and one flood that could not start | 55, 72, 77% |
 
-On one seed and with four free forks, `hot-guard-line` and `unequal` were unchanged, and `hot-points` served 87.5% for 80.1%.
-
-## What each part gains
+### What each of its parts gained
 
 These are of `flood-100-links`, on seeds 1 to 3 unless a row says otherwise. One seed differs from the next by about three points.
 
@@ -34,34 +47,56 @@ These are of `flood-100-links`, on seeds 1 to 3 unless a row says otherwise. One
 | Forks wait 5 s for 2.5 | 93 to 95% | No gain, and a higher p50 |
 | Only 75% or 50% of the limit counts (seeds 11 and 13) | 88 to 96%; 64 to 70% | A wrong guess. With no spare at all, hosts and clients have only their free forks |
 
+It cost a heavy honest client 28%, because those 16 cells were charged on top of the cells that were then sent. Counting by source showed three more faults:
+
+- **It starved the host,** which is the heaviest source at its guard, whenever vanguards' traffic filled that line.
+- **Two fifths of a flooded guard's line went uncounted,** on refusals and echoes.
+- **Free forks were the flood's best weapon.** 400 links have 3,200 at their start.
+
+Its "eight subnets" were also no such thing: each simulated node counted as a subnet, so all honest clients were one source. A flood now takes `subnets`.
+
+## From there
+
+Each row adds to those above it, unless it is marked. These are means of two or three seeds from 1 to 8, on a main that changed meanwhile. A search over some 50 random settings found the third and fourth rows.
+
+| Change | 100 links | 400 in eight subnets | 400 | |
+|---|---|---|---|---|
+| The first version | 93 | 70 | 63 | |
+| Alone: count refusals and echoes | 88 | 68 | 49 | Honest clients then found nothing spare |
+| Alone: send a refused link's cells as bulk | 87 | 66 | 50 | |
+| Only new trunks wait, none is free, and an asking is remembered for 8 s | 93 | 94 | 90 | But a flood that keeps its trunks passes: 65%, for 51% with no queue |
+| Other forks wait too, in one queue with the trunks | 89 | 75 | 53 | The host starves again |
+| They have their own queue, and a reserve | 95 | 95 | 91 | A flood that keeps its trunks: 77% |
+| 70% of the line, and a steeper surcharge | 99.5 | 96 | | **False `offline`** under an honest surge |
+| Trunks wait 12 s for 2.5, in virtual time | 97 | 98 | 78 | The surge: 94% for 81. Still `offline` |
+| Contention sets the least lottery | 92 | 94 | 85 | No false error. The surge: 99% |
+| A new link starts behind | 96 | 95 | 93 | This favours us, since the flood's links are new |
+| Without the wait in the echo | 95 | 92 | 90 | For 97, 94 and 93. It stays |
+| An origin's link has turns of eight cells | 95 | 99 | | For 93 and 96. **Not kept:** visits beside uploads fell from 1,631 to 711. [The patch](fork-queue-turns.patch) applies to the commit that added it |
+| 70% whenever a trunk waits at a shared guard | 98 | 99 | | With those turns. From 8 links, 100% for 99.1 |
+| Alone: a fivefold reserve for all light sources | 84 | 87 | 73 | It cured a starved fetch, so a narrower form stays |
+
+**The false `offline`.** A host left a late guard, closed its circuits, and then got no trunk from the other for 40 s: each refusal brought a retry, and each retry made it a heavier source. An origin already neither leaves nor joins a guard that rations, so contention now says that.
+
+## The fifth promise
+
+The tool gave up 12 s after it had begun an introduction, so one that had waited at its own guard passed for one that a point had left unanswered. It now counts from the point, and tells apart those that never left. Tracing the rest found:
+
+| Seen | Cause | Cure |
+|---|---|---|
+| `gone` | The tool's own name for a point's "unheard, and slow" | Counted as unheard |
+| `unheard`, from a host that spoke 50 ms before | Its line was full, so it had not yet said so, and the point held less than its credit | Ten that wait together are a lack of room, and so busy |
+| `rendezvous_failed` | The host's own guard or vanguards had refused all three circuits | Busy. It remains if later hops refuse them |
+
+**The last two cures are not merged.** [Their patch](fork-queue-busy.patch) applies to the commit that added it, and the results above were measured with it.
+With it, `SlowGuard.AHostThatStaysWithItServesOrIsBusy` met a seed on which no visit was served, which is untraced. In another build `SlowGuard.VisitsCanTimeOutIfAGuardIsMarkedDownAgainAndAgain` found no timeout in its 96 seeds.
+
+The 137 of [the whole target](whole-target-0.4.1.md) left no logs, and are not traced. Short bursts on real processes, on four cores and before these changes, gave no honest `overloaded`, and lost 212 rendezvous circuits of 12,500.
+
 ## What is left
 
-- **400 links from eight subnets: 65 to 71%, against the goal of 95%.** 0.4.1 served 44 and 56% on two other seeds. The simulation's addresses are private, so for this run each node counted as a subnet. With ten free forks and one in 2 s it was 89 and 92%,
-  which suggests that honest clients find no spare at all, and that something other than forks fills the guards. That is untraced. Those 400 origins also start together, and a first hop's handshake and its echoes do not wait here.
-- What fails from 100 links is mostly `busy`, in the flood's first 20 s.
-- A guard with no `bandwidth` limit passes every fork on. Its measured capacity could stand in, but one that is too low would then throttle a busy host, and that is not tried.
-- A host is a heavy source. If others keep its guard's line full of new circuits, it gets little more than its free forks.
-
-## Why it is not merged
-
-**It costs a heavy honest source.** The first version failed both tests of `LimitedGuard`, in which one client asks for more than its guard's 150 kB/s.
-
-| Visits served | A client that asks too much | Visits beside 18 uploads | `flood-100-links`, seeds 1 and 2 |
-|---|---|---|---|
-| No queue | 539 | 1,512 | 75, 58% |
-| Quiet cells count | 387 | 983 | 94, 95% |
-| Only a channel's first 16 cells count | 382 | 1,455 | 94, 89% |
-| That, and a source with no company never waits | 539 | 1,517 | 94, 89% |
-| **That, within 90% of the limit: the patch** | 539 | 1,478 | 97, 93% |
-| That, and a trunk costs 4 cells for 16; or a half | 539 | 1,515 | 87, 81%; 78, 54% |
-
-Slow transfers are quiet, so at first they left no spare at all. The rule on company only hides the first column's loss: with any other user on the guard, that client still loses over a quarter. Why is untraced, and saving up 0.3 or 0.6 s did not help.
-The last row was a surprise. Most of the gain comes from holding back the flood's new trunks.
-
-**It turns `Measuring.WithinTenMinutesEachRelayWeighsWhatItCarries` red,** even with so much saved up that no fork should wait. That test passes by its seed. On seeds 6 to 17 the median relay gets its full weight in 4 runs without the queue, and in 3 with it.
-So the fault is [in measuring](bugs/authority/equal-relays-weigh-too-little.md), and must be mended there first.
-
-## The flood's own count
-
-The tool gave up on an introduction 12 s after it had sent it, so one that had waited at its own guard passed for one that a point had left unanswered: 9 to 89 in each of 0.4.1's runs.
-In the patch it counts from the point's word, and finds none. The two changes were not measured apart. Most of the flood's introductions now end at its guards, where the ledger still calls them `lost` or `silent`.
+- What fails is `overloaded`, mostly 10 to 20 s into a flood, while its first circuits reach the host and the host's guard is full.
+- A flood that keeps its trunks looks like a host, and gets a host's reserve at every guard.
+- A vanguard passes on all that listed guards send it, ahead of its own users.
+- Refusals for lag and weighted lanes were not tried again. Without the refusals for a link's delay, 100 links gave 89% for 94, on an early version.
+- A bridge's circuits, and the measured rate, go through the queue, but no flood was run against either.

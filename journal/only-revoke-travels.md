@@ -62,3 +62,7 @@ One guess from files stays: after later keys, a lone host drops the thief's revo
 ## Checks
 
 `ClientModel` plays random actions on three hosts against a model with no clock. Three hosts were also upgraded one by one from real processes of 0.4.1, with streams open: revocations passed in both directions, through an old host alone, and held against an old list.
+
+A model tester found what that missed. An `allow` on a host of 0.4.1 changes only the common entry, so its upgrade found a newer host's own entry unlifted, and shut the client out. The migration now lifts that client's entries up to the `allow`'s stamp, which is whom 0.4.1 admitted.
+
+A `revoke` that was waiting when its host restarted gave `failed`, in 0.4.1 too. The old process now answers it `being_replaced`, and the command repeats it at the successor.

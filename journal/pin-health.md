@@ -73,19 +73,68 @@ So the failures are cured, the tail is not, and a surge costs about 5%. The larg
 
 - A quarter of the weight and a trial at twice the load were not enough. With relays that weigh seven times what they carry, a flood moved the host on seed 2: the stalled link carried 116 cells a second, and the second guard returned twice that.
   So the load must also be *usual*: under twice what was carried while the pins were prompt.
-- **Left open:** a load that grows slowly becomes usual. It can then move a host from a guard that carries under a quarter of its weight. That was not tried.
+- A load that grows slowly becomes usual, and thinner lines leaked too. [Both are cured](bugs/guard/own-load-dials-second-guard.md), by testing a link's room.
 - For a host that is short of CPU, four times its own delay in running is taken off each lateness.
-- A host's idle second link backs off in a loss on its own line, as a dial does, and was blamed in 2 runs of 7. `StallCheck` now looks at the other links for it.
+- A host's idle second link backs off in a loss on its own line, as a dial does, and was blamed in 2 runs of 7. `PinLoad` now looks at the other links for it.
 - On links of 250 ms, an echo waited a round trip behind its own client's slow start, and clients left sound guards: up to 17 moves and 17 failed visits in 800. Three round trips are now excused for what a link has over 50 ms, and none moved on six seeds. So a far pin must be later before it is left. The eleven loads were not tried on long links.
 - The queue that an echo states is left out, since a guard that holds a heavy link's forks reports the origin's own doing there.
 
-Delaying a guard by 60 ms for 2 s now moves its hosts, where 0.4.1 needed 0.5 s and under 100 cells a second. By the thresholds, timing a session through that delay confirms the guard as cheaply. Neither was measured, nor was what a hostile second guard gains.
+## Delaying a guard from elsewhere
+
+`delayed_guard_test.cpp`'s attacker visits twice a second, times one session, and adds a delay to the guard's machine. Each cell is the runs of 8 in which the host moved, when the delay lasted 1.5, 3 and 10 s.
+
+| Delay, ms | 0.4.1 | Now |
+|---|---|---|
+| 5, 20, 50, 80 | 0, 0, 0 | 0, 0, 0 |
+| 150 | 0, 0, 0 | 0, 1, 8 |
+| 400 | 0, 0, 0 | 0, 8, 8 |
+| 800 | 0, 0, 5 | 0, 8, 8 |
+| 1,500 | 6, 6, 7 | 7, 8, 8 |
+
+Timing the session confirmed the guard in every run of both releases from 5 ms for 1.5 s, and in none with no delay. So a move is no cheaper a test. These lines have no jitter, which favours timing.
+
+A hostile second guard delays the first whenever the host is there. Over 560 s, on three seeds:
+
+| Delay, ms | 0.4.1: the host is away; the first is delayed | Now |
+|---|---|---|
+| 150 | 0; 100% | 97 to 98%; 2.3 to 3.4% |
+| 1,500 | 97%; 3% | 98 to 99%; 1.4 to 1.8% |
+
+So it gains the same as before, for a tenth of the delay.
+
+## The surge
+
+The cost was the dials. In the first 25 s, clients made 1,000 to 2,600: each one's first echo was owed for 450 ms, so it had not yet heard that its guard rations.
+
+| `surge-small`, served a second | Seeds 1 to 6 | Mean |
+|---|---|---|
+| 0.4.1 | 91.2, 89.7, 87.7, 73.4, 90.7, 89.3 | 87.0 |
+| With dials | 83.5, 84.5, 80.0, 62.9, 87.6, 82.2 | 80.1 |
+| No client dials for lateness | 88.5, 88.5, 89.1, 78.6, 90.6, 85.4 | 86.8 |
+| Nor sends a vanguard an echo as a visit begins | 89.1, 90.7, 85.2, 80.3, 93.3, 85.2 | 87.3 |
+| With dials, and guards state a lottery of 1 in 256 after two words of a queue | 82.6, 83.3, 84.1, 69.1, 88.0, 81.9 | 81.5 |
+| A slow dial is given up | 89.9, 84.4, 84.7, 76.4 | |
+| That, the early lottery, and 800 ms for an owed echo (seeds 2 to 4) | 87.2, 83.3, 78.9 | |
+| **A dial is given up if it is slow, or once the guard rations** | 85.7, 88.6, 83.6, 83.8, 88.7, 82.3 | 85.5 |
+
+The early lottery was our first guess, and is in the same late answer. Seeds 1 to 4 were tuned on, and 5 and 6 ran on a slightly later build. `collapse-small` serves 1,701, 1,871 and 1,799, against 1,638, 1,928 and 1,812.
+
+## Two smaller faults
+
+- **A dead guard passed for a queue for 20 s,** if a host's echo had been late under load. But an echo also waits in the host's own socket. Now only TCP's round trip counts, and `OneThatDiesOnALoadedLineIsStillLeft` passes on 6 seeds of 8, from 2. Downloads moved no host on 20 seeds.
+- **A middlebox that answers TCP's handshake** halved the quickest round trip, since that began as half of the dial. An origin now times its own handshake, and lowers that by any answer.
 
 ## What is left
 
 `positions` in the report shows where the tail is. In the runs with a p99 over 3 s that were looked at, most slow visits met the relay as a middle, a point or a rendezvous point, where no pin's health helps. Late signals are the tried answer.
 
-On an idle network with links of 250 ms, some visits fail as `busy` or `overloaded` in 5 runs of 40, against 3 of 78 before. With the new echoes switched off it is 4 of 60, so they may add to it. The cause is not known.
+But pins alone keep the p99 over 2 s. On four seeds of `slow-machine`, 1.6 to 2.3% of all visits were slow with the relay as a guard or vanguard, and about a third of those as the client's guard. Each client finds out for itself, in its first visit.
+After the changes above, seeds 4 and 8 fail no visit, with a p99 of 2.4 and 3.0 s.
+
+On an idle network with links of 250 ms, some visits fail as `busy` or `overloaded` in 3 runs of 40 fresh seeds, against 1 for 0.4.1. The mean p99 is 13.0 s against 12.9.
+It is 1 of 40 if a client sends its vanguard no echo when a fork is slow, in `Circuit::measure_pins`. That is too few to tell, and its cost with slow relays was not measured, so it is not in.
+Keeping such echoes out of the usual pace cured 7 of 9 bad seeds, and did nothing on fresh ones: any change moves a seed that was picked for being bad.
 The allowance for long links came after all the figures above. With it, seed 7 of `slow-relays` has a p99 of 3.8 s and seed 8 of `slow-machine` 2.9, with no failure.
 
-The mechanism grew, from 1,155 lines to 1,685. `StallCheck` stays because lateness may not move a loaded host, and one whose guard dies must still leave within seconds. `Origin` keeps its heartbeats.
+The mechanism grew from 1,155 lines to 1,685, and by 200 more for the leaks. `StallCheck` is gone, with two timers: `PinLoad` says what own load explains, and `PinHealth` alone holds who is silent.
+`GuardWatch`, `VanguardWatch` and one heartbeat in `Origin` stay, to send the probes.

@@ -133,4 +133,6 @@ Its floor is level from minute 20. Its peaks grew once the machine was full, and
 No daemon's open files rose. They move in waves: an authority's medians for five minutes lay between 39 and 48, and ended at 42 or 43. One relay's count follows the number of relays that froze in the last ten minutes, with a correlation of 0.82.
 Those are the links that [close when the roster drops their relay](bugs/network/links-to-frozen-relays-never-close.md). A wave in the last third could fail the judge, and may be what did.
 
-The judge was not changed. The soak has yet to be run on quiet cores, and on 0.5.0.
+The judge was not changed.
+
+**On 0.5.0.** At cc519e25 a model tester ran the whole hour on four cores of its own, with its limits unchanged, and it passed. After 19 minutes three authorities had still been over the limit for memory.

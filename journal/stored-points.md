@@ -27,21 +27,25 @@ The last row is within the noise, so the spread stays.
 | Now | 7001; 7002; 7003 | 15; 25; 25 s | 99.4; 97; 98% | 0; 0; 0 | 0; 0; 0 |
 | Now, with all else of this release | 7004 | 15 s | 99.1% | 0 | 0 |
 
-The last three runs ended at 130 s. Seed 7002 also had [a patch that was not kept](spare-stems.patch).
+The last three runs ended at 130 s. Seed 7002 also had no wait for a spare stem.
 
 On real processes, on four cores of a busy machine, a host with 2,000 services was killed and started twice. It called all reachable after 9.8 and 10.4 s with 0.4.1, and after 10.4 and 9.9 s now.
 With the gate's first rule of growth that took 19.3 and 19.8 s, so the rate now grows faster while no queue has been seen. So saved points gain nothing in time where the network has room. The first starts took 11.3 s with 0.4.1, and 11.9 and 16.5 s now.
 
 On seed 7001 the p99 is 2.1 to 2.7 s from 45 s until 185 s after the return, where the goal is 2 s. A client that has rested builds no stem before its first visit, and in this scenario most visits are first ones.
-Untried: one stem for each colour when the rest ends, which would cost about a tenth of the packets for two minutes.
+One stem for each colour when the rest ends made it worse. On the medium network, with seed 1, the p99 from 25 to 55 s after the return was 4.8 to 5.1 s, against 2.3 to 3.2, and 192 visits were turned away, against 166. From 55 s both were 2.1 to 2.3 s.
+
+The rig's `start`, with 2,000 services, 40 relays and the switch all on four cores, had all reachable after 14.7 s, and 11.5 s after a kill. That is one run of cc519e25, and the rig's hosts save no points.
+The host took 9 to 10 s of CPU each time and the relays 18, so those cores allow no less than 7 s, before the switch's share. The 45 s that we had published was of 0.1.0, beside 3,000 relays.
 
 The simulation's hosts used to be given their keys, and such a service stores nothing. They now read them from files, as an operator's does. Its clients share a process and store no guards, so they are told that they have restarted.
 
 ## Decisions
 
 **A client that rests says `ready` at once.** To wait for the rest's end would hold up a guide's next step for two minutes, and to dial for the sake of that word would undo the gain. It has guards and a roster under 10 minutes old, which is all that an idle client with no link has.
-The price is that one which restarts with no network says `ready`, and is healthy until its rest ends or it is used. `status` says `resting`.
+It asks the kernel for a route to its guards, which sends nothing. The price is that one whose line is dead beyond its router says `ready`, and is healthy until a dial fails. `status` says `resting`.
 A rest counts as silence towards asking outsiders. At first it did not, and a visit behind dead guards waited for the other colour's rest.
+But the search is armed only once a dial has failed. Armed from the start, it fell due with the rests in a client that had been suspended, and a model tester saw 12 of 12 dial all six guards.
 
 **The check is two Audits, and not a lookup.** A host takes a stem for each seat, so its lookup costs five stems, and half of what publishing does. Two of the seats that held the descriptor cost two, and wait at the gate unless a visitor is held.
 That is no quorum. Another host's later descriptor can have missed both, if both were out then and are sure again without having copied it. But a start from nothing has always gone by one hint after 3 s, and a host that was only absent asks one seat.

@@ -15,7 +15,7 @@ Postponing publication only moved the trouble: 69% were served when it fell due.
 
 `UpkeepGate` is a token bucket whose rate falls to a quarter for each second with a queue, and grows by 15% for each without, or by 60% above its first rate. A gate that is only open or shut would let every host's backlog out at one moment.
 It replaced a point's eight put-offs, a fixed allowance of 25 circuits a second, the turnstiles' lower floor for unhurried jobs, and a point's wait for a spare stem.
-A courier that nobody waits for still waits for one. [A patch](spare-stems.patch), to 8ce34579, deletes that and the pool's count of them. It did no harm in four runs, and has not been tried in a flood.
+A courier's wait for one went [later](#which-mechanisms-earn-their-place).
 
 *Medium* is `cut-relay-cpu` with 14 machines of each kind, 84 relays, 2,545 services, 5,000 clients and 72 visits a second, for 170 s. These are seed 1, one run each. Two that differ in nothing of weight were 0.9 points apart.
 
@@ -39,9 +39,97 @@ It is 75% wider with these periods of 10 minutes, and 25% with the usual four ho
 | Now, with 0.4.1's warm-up | 7002 | 96.5% | 98% | 1 |
 
 The goal of 98% is missed. Of those false errors, 33, 18 and 71 are `not_found`, and those that we looked at are from the first seconds, for services that had yet to publish.
-The warm-up has become harder. The simulation's new clients used to pass for restarted ones, and most built no stems in a full network. Now they build them, as real new clients do. The gate's quicker growth may add to it, and we did not measure that apart. The last row undoes the stems, and also has [this patch](spare-stems.patch).
+The warm-up has become harder. The simulation's new clients used to pass for restarted ones, and most built no stems in a full network. Now they build them, as real new clients do. The gate's quicker growth may add to it, and we did not measure that apart. The last row undoes the stems, and has no wait for a spare stem.
 
 `surge-small` served 42,409 visits over seven seeds, against 42,875, and fewer on six of them. Hosts do almost no upkeep there, and we found no cause.
+
+## The warm-up's `not_found`
+
+We guessed that other upkeep held up first publications. A trace of each start, dial and Put showed that it was under 3% of the Puts until the last services had started. The warm-up is just more than the relays can take:
+new clients' links and stems are over half of its handshakes, by our count, and a third of the services published twice. The guards rationed, but their lottery had no visits to turn away, so only the price rose, to 0.4 s a pass at some. That slowed hosts most.
+
+These are `cut-relay-cpu` on seed 7004, ended soon after the warm-up, one run each.
+
+| | False `not_found` |
+|---|---|
+| As it was | 17 |
+| A new service waits for its other points three times as long as its first took. This is in all the rows below | 14 |
+| Late stems count as strain for dials and turnstiles too | 12 |
+| Turnstiles never shrink | 10 |
+| [No first stem while the guard rations](held-first-stems.patch), a patch to e5dcb698 | 0 |
+| **A client's first stem takes part in the lottery.** If it loses, it waits for a visit | 0 |
+
+The patch only moved the trouble. Its clients built their stems two minutes later, when they had forgotten the rationing, and a medium cut then turned away 698 visits, against 194. With the lottery that was 413.
+It still has a price. Four stems in five lose here, and a client with none builds two at its first visit: one for that, and its stock. So the network is fuller when the cut comes. Untried: putting that stock off at random.
+
+The longer wait took second descriptors in the warm-up from 37% of the services to 18%.
+
+## The lottery after a cut
+
+Hedges fill the relays for ten seconds, and the guards' share then falls far below what would fit. Of the visits that failed, 85% never had their turn: they lost two draws, while newer ones began at once.
+A *small* cut is 66 relays, 600 services, 2,000 clients and 64 visits a second, for 50 s. Seeds 1 and 2:
+
+| | Turned away in a small cut | Served in `surge-small` |
+|---|---|---|
+| As it was | 369, 241 | 6,026, 5,816 |
+| An admitted visit gets 4 s, even past 7.9 s (the trial's `TURN`) | 352, 226 | |
+| A later draw is the best of three; of eight | With `TURN`: 219; 118, 48 | Without: 5,848, 5,590; 5,147, 5,145 |
+| Best of three, and guards cut their share at 0.4 of the pace | With `TURN`: 140, 95 | Without: 5,378, 5,304 |
+| Best of three with `TURN`, and a target of 130 ms | 175, 96 | |
+| One more draw for each 2.5% of the share above a tenth, with `TURN` | 209, 77 | 6,081, 5,904 |
+| Nearly that, without `TURN` | 226, 168 | 5,887, 5,736 |
+| **For each 2.5% above 15%, without `TURN`** | 273, 127 | 6,062, 5,849 |
+
+A surge holds the share near a tenth, so the chosen rule does little there. `TURN` was left out, since it would make more errors later than the 8 s that we promise.
+Putting off a newcomer's catch-up by up to 30 s was run only together with best of three and `TURN`, at full size on seed 7004: 785 were turned away in 90 s, against 979. Its own share is not known, and it lengthens the time with a seat unsure, so it was not kept.
+
+| `cut-relay-cpu`, on seeds that were not tuned on | Seed | Served | Worst slice from 30 s after the return | False errors |
+|---|---|---|---|---|
+| With the row above the chosen one | 8001; 8002 | 98.9; 94.9% | 99.8; 99.5% | 0; 1 `busy` |
+
+So 98% is met on one seed of two, and 99.9% in each slice on neither. Seed 8002 turns visits away before its cut. We have no run of the earlier code on those seeds; on seed 1 it served 99.0%, with 37 false `not_found`.
+
+## Yielding has an end
+
+Under a strain that lasts, the gate stays at its least rate. 200 spare points then took 17 minutes. A model tester also found 600 restarted services waiting for their checks, behind a proxy whose delay passed for a queue: 484 were left after 72 s.
+So a check now yields for 30 s and a point for two minutes, and then they go at 25 circuits a second. Those took under 3 minutes, and 61 s on real processes, where 0.4.1 took 51 to 72 s.
+
+## Errors
+
+A visit now blames its host or the directories only if its own path was sound: see `OwnPath`. These are the false errors in `test_past_capacity.py`'s restart of every node, on seed 2.
+
+| The path counts as congested if | False errors |
+|---|---|
+| Relays refuse its circuits now, as before | 12 |
+| They did during the visit, or the guard was 400 ms late | 13 |
+| **They did, or two stems in a row were 800 ms late** | 7 |
+
+The queue was between relays, and the guard's own answers were prompt. In those that are left, all three points said that they had lost the host, and the visitor's stems were not late. The host that we traced was behind a guard that refused it, and made one dial a second.
+So the visitor's `timeout` is what it saw, and the cure must be at that guard. A guard that stalls for seconds also counts, since on real machines its users were told `no_quorum`. That rule has not been run there.
+At first a pool that built no stems counted as cut off too. But seats are middles, so a test that kills an arc then got `timeout` for a true `no_quorum`.
+The narrower rule misses a client that is still trying its other guards: `Fetch.CountsTheWaitForItsClientTowardsItsTime` gets `no_quorum`, as it did with 0.4.1. The courier knows whether any stem's last relay answered, and should say so.
+
+That restart's three expected failures pass on some seeds and fail on seed 2, so they stay marked.
+With all the changes on this page, and others' of the same day, it serves fewer than at cc519e25. We did not isolate the cause. The first suspect is that checks now yield for only 30 s.
+
+| Seeds 2, 3 and 4 | Served | False errors | Owed fetches failed |
+|---|---|---|---|
+| cc519e25 | 46, 27, 44% | 12, 28, 15 | 2, 11, 2 |
+| Now | 37, 28, 28% | 2, 19, 13 | 3, 0, 3 |
+
+## Which mechanisms earn their place
+
+Each was switched off.
+
+| | Without it | |
+|---|---|---|
+| `Intake`, for visits | 200 clients on a starved core serve 21%, not 30%, with 371 false errors, not 0 | Kept |
+| `LinePace` | Four of eight `ThinClient` tests fail | Kept |
+| Its wait behind refused circuits | `LimitedGuard.AClientThatAsksTooMuchStillUsesMostOfItsRoom` fails | Kept |
+| Turnstiles that shrink under strain | That restart fails 18 owed fetches, not 7, with 22 false errors, not 13 | Kept |
+| A courier's wait for a spare stem; one try for a point's dial while stems are refused | The tests of thin lines, slow guards and floods pass | Deleted |
+
+So the three steps before a visit stay. They answer for the processor, the line and the network, and each is blind to what the others see.
 
 ## What failed
 

@@ -5,17 +5,20 @@ set(made ${CMAKE_CURRENT_BINARY_DIR})
 install(TARGETS lanternhouse)
 add_subdirectory(library)
 # Laid out as in the source, so that their links work.
-install(DIRECTORY ../docs ../examples TYPE DOC USE_SOURCE_PERMISSIONS)
+install(DIRECTORY ../docs ../examples TYPE DOC PATTERN hello_service.py
+        PERMISSIONS OWNER_READ OWNER_WRITE OWNER_EXECUTE GROUP_READ GROUP_EXECUTE WORLD_READ WORLD_EXECUTE)
 install(FILES ../README.md ../CHANGELOG.md TYPE DOC)
 install(DIRECTORY examples/ DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples)
 install(DIRECTORY monitoring DESTINATION ${CMAKE_INSTALL_DATADIR}/lanternhouse)
+install(FILES desktop/lanternhouse.desktop DESTINATION share/applications)
+install(FILES desktop/lanternhouse.svg DESTINATION share/icons/hicolor/scalable/apps)
 
 # The program writes these itself, with "~" in its defaults for the builder's home.
 install(CODE "
   foreach(what manual completion)
     execute_process(
       COMMAND \"${CMAKE_COMMAND}\" -E env --unset=XDG_STATE_HOME --unset=XDG_CONFIG_HOME HOME=~
-              \"$<TARGET_FILE:lanternhouse>\" --\${what}
+              ${CMAKE_CROSSCOMPILING_EMULATOR} \"$<TARGET_FILE:lanternhouse>\" --\${what}
       OUTPUT_FILE \"${made}/\${what}\" COMMAND_ERROR_IS_FATAL ANY)
   endforeach()
   execute_process(COMMAND gzip -9nf \"${made}/manual\" COMMAND_ERROR_IS_FATAL ANY)
@@ -45,6 +48,9 @@ system_unit(authority authority "" CAP_NET_BIND_SERVICE)
 # To restart, the host starts its own successor, which names itself as the unit's main process.
 system_unit(host serve "NotifyAccess=all
 ExecReload=lanternhouse reload --or-restart --state /var/lib/lanternhouse/host" "")
+# What it prints would put the name and time of each tip in the journal.
+system_unit(receive "receive /var/lib/lanternhouse/receive/inbox --keep-address" "StandardOutput=null
+ExecReload=lanternhouse reload --state /var/lib/lanternhouse/receive" "")
 install(FILES systemd/lanternhouse-client.service DESTINATION lib/systemd/user)
 install(FILES systemd/lanternhouse-run@.service DESTINATION lib/systemd/system)
 install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME lanternhouse.conf)
@@ -96,9 +102,16 @@ set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS ON)
 set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS_POLICY ">=")
 set(CPACK_DEBIAN_PACKAGE_DEPENDS 
     "iproute2, nftables, procps, systemd | systemd-sysusers, systemd | systemd-tmpfiles")
-set(CPACK_DEBIAN_PACKAGE_SUGGESTS "firefox-esr | chromium, obfs4proxy, python3 (>= 3.11)")
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "firefox-esr | chromium, obfs4proxy, python3 (>= 3.11), zenity")
+# dpkg knows only this machine's architecture and libraries.
+if(CMAKE_CROSSCOMPILING)
+  set(CPACK_DEBIAN_PACKAGE_ARCHITECTURE arm64)
+  set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS OFF)
+  string(PREPEND CPACK_DEBIAN_PACKAGE_DEPENDS "libc6 (>= 2.36), libgcrypt20 (>= 1.10), ")
+endif()
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/debian/postinst
                                        ${CMAKE_CURRENT_SOURCE_DIR}/debian/prerm
                                        ${CMAKE_CURRENT_SOURCE_DIR}/debian/triggers)
+set(CPACK_PROJECT_CONFIG_FILE ${CMAKE_CURRENT_SOURCE_DIR}/network/settings.cmake)
 include(CPack)

@@ -15,7 +15,7 @@ from ipaddress import IPv4Address
 from pathlib import Path
 
 from . import BUILD, SWITCH, Refused, local, remote, tor, yardstick
-from .checks.events import read_log
+from .checks.events import of_kind, read_log
 from .log import FILE
 from .namespaces import isolate
 from .plan import Plan
@@ -70,6 +70,17 @@ def run_machine(options: argparse.Namespace) -> bool:
     asyncio.run(remote.play(run, options.number, options.state.resolve()))
     run.log.compress()
     return True
+
+
+def await_log(options: argparse.Namespace) -> bool:
+    """A machine packs its log last of all, and renames it into place."""
+    packed = options.folder / f"{FILE}.xz"
+    deadline = time.monotonic() + options.wait
+    while not packed.exists() and time.monotonic() < deadline:
+        time.sleep(0.5)
+    complete = packed.exists() and bool(of_kind(read_log([packed]), "finish"))
+    print("complete" if complete else "incomplete")
+    return complete
 
 
 def list_faults(options: argparse.Namespace) -> bool:
@@ -152,6 +163,7 @@ def _parse() -> argparse.Namespace:
 
     command("run", run_here, "run a scenario in namespaces here, as root", played, reported)
     command("machine", run_machine, "run one real machine's share", played, begun)
+    command("done", await_log, "say whether one real machine's log is complete")
     command("faults", list_faults, "list the faults that real machines leave to you", played, begun)
     command("report", report_on, "judge event logs as one", reported)
     command("yardstick", None, "run the yardstick, with our adapter and our further scenarios")
@@ -164,6 +176,9 @@ def _parse() -> argparse.Namespace:
     add("--number", type=int, required=True, help="this machine's place in that list, from 0")
     add("--folder", type=Path, required=True, help="for the event log and the nodes' logs")
     add("--state", type=Path, required=True, help="for the nodes' state folders")
+    add = commands.choices["done"].add_argument
+    add("folder", type=Path, help="that machine's --folder")
+    add("--wait", type=float, default=0, metavar="SECONDS", help="how long to wait for it")
     add = commands.choices["report"].add_argument
     add("logs", nargs="+", type=Path, help="files, or folders that hold them at any depth")
     add("--plot", type=Path, metavar="PNG", help="also draw it, with python3-matplotlib")

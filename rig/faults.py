@@ -60,7 +60,7 @@ def _note(process: Process, step: Step) -> None:
         step=step.number,
         node=process.name,
         action=step.kind if step.fault.disk == "kept" else step.fault.disk,
-        for_good=for_good and step.kind in ("kill", "freeze"),
+        for_good=for_good and step.kind in ("kill", "freeze", "throttle"),
         aftermath=step.fault.aftermath_s,
     )
 

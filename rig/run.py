@@ -98,6 +98,7 @@ class Run:
             origin=self.origin,
             size=len(self.plan.machines),
             nodes={node.name: node.machine.number for node in self.plan.nodes.values()},
+            endpoints={node.endpoint: node.name for node in self.plan.of_role("relay")},
             lasting=[
                 node.name
                 for node in self.plan.nodes.values()

@@ -15,6 +15,8 @@ test_packages=(
 )
 test_packages+=(bindfs microsocks obfs4proxy tinyproxy-bin)
 test_packages+=(aria2 ffmpeg git lftp pkgconf rclone wget)
+test_packages+=(wine wine64)
+windows_packages=(autoconf automake g++-mingw-w64-x86-64-posix libtool)
 sanitizer_packages=(clang-22 libclang-rt-22-dev llvm-22)
 # This clang-tidy skips system headers, where Debian's default one spends most of its time.
 lint_packages=(libbenchmark-dev nettle-dev clang-format clang-tidy-22 flake8 git mypy)

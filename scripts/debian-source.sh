@@ -2,8 +2,11 @@
 # cache. That needs no root, and changes none of the system's libraries or package sources.
 # They set `name`, `package`, `version`, `checksum` (of the .dsc file, which holds the checksums of
 # the rest), `series` (a pattern for the versions that may succeed it), `archives` and `options`,
-# and define `compile FOLDER`, which runs in the unpacked source.
+# and define `compile FOLDER`, which runs in the unpacked source. Their one argument, if any, is the
+# system to build for, such as x86_64-w64-mingw32.
 source scripts/common.sh
+
+host=${1-}
 
 # apt checks Debian's signature on the index, and each file against the index.
 fetch() {
@@ -35,7 +38,7 @@ build() {
   cd source
   # One compiler for every build folder, whichever of them asks first.
   unset CFLAGS CXXFLAGS CPPFLAGS LDFLAGS
-  export CC=gcc CXX=g++
+  export CC=${host:+$host-}gcc CXX=${host:+$host-}g++
   compile "$done"
   cp debian/copyright "$done"
   dpkg-parsechangelog --show-field Version >"$done/version"
@@ -45,9 +48,9 @@ build() {
 # Prints the library's folder, and builds it first if the cache lacks it.
 provide() {
   local cache=${XDG_CACHE_HOME:-$HOME/.cache}/lanternhouse
-  prefix=$cache/${name,,}-$(echo "$checksum $(uname -m) ${options[*]}" | sha256sum | cut -c1-16)
+  prefix=$cache/${name,,}-$(echo "$checksum ${host:-$(uname -m)} ${options[*]}" | sha256sum | cut -c1-16)
   mkdir -p "$cache"
-  exec 9>"$cache/${name,,}.lock"
+  exec 9>"$cache/${name,,}$host.lock"
   flock 9
   if [[ ! -d $prefix ]]; then
     if ! command -v apt-get >/dev/null; then

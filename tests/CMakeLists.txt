@@ -68,6 +68,8 @@ target_link_libraries(service_test PRIVATE relay)
 target_link_libraries(replica_test PRIVATE service)
 # And an introduction through real relays.
 target_link_libraries(relay_test PRIVATE client)
+# Callers on loopback can pass for public ones.
+target_link_options(relay_test PRIVATE -Wl,--wrap=getpeername)
 
 # Makes build/tests/<name>: the whole program and the folder's sources, to which the linker diverts
 # each call in the list of NAME=SYMBOL. They have the symbol as LH_<NAME>.

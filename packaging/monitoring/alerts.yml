@@ -63,6 +63,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: No new entry comes. 'lanternhouse network status' at an authority says why.
+      - alert: LanternhouseAuthorityOutOfTouch
+        expr: lanternhouse_authority_out_of_touch > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: This authority does not hear another. 'lanternhouse status' says which.
       - alert: LanternhouseArcsWithoutQuorum
         expr: lanternhouse_network_arcs_without_quorum > 0
         for: 10m

@@ -14,6 +14,7 @@ from ..checks.timeline import Timeline
 from ..plan import Plan
 from ..scenario import Scenario
 from . import steadiness
+from .blame import Blame
 from .costs import Costs
 from .goals import check_goals, judge_goal
 from .waits import Requests, floods
@@ -51,6 +52,7 @@ def make_report(events: Sequence[Event]) -> Report:
         "machines": costs.machines(),
         "processes": costs.processes(visits),
         "hosts": costs.hosts(requests.outcomes("all").served),
+        "blame": Blame(timeline, requests.slices).describe(),
         "faults": Counter(each["action"] for each in timeline.outages + timeline["scene"]),
         "cuts_s": [[s["at_s"], s["until_s"]] for s in run["script"] if s["action"] == "cut"],
         "steadiness": steadiness.describe(timeline, requests, [s["published"] for s in slices]),

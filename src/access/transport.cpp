@@ -1,7 +1,6 @@
 #include "access/transport.h"
 
 #include <fmt/core.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <sstream>
@@ -13,6 +12,7 @@
 #include "base/error.h"
 #include "base/log.h"
 #include "crypto/text.h"
+#include "system/this_process.h"
 
 namespace lh {
 namespace {
@@ -63,7 +63,8 @@ bool Transport::start_and_wait() try {
 Transport::~Transport() {
   stop();
   try {
-    if (copy_ && stage_ == Stage::kReady && process_->has_ended_well()) copy_->save();
+    if (copy_ && copy_->has_saved() && stage_ == Stage::kReady && process_->has_ended_well())
+      copy_->save();
   } catch (const Error& error) {
     note_saving(error.what());
   }
@@ -77,13 +78,12 @@ void Transport::stop() {
 void Transport::start() {
   process_.reset();
   if (copy_) copy_->renew();
-  std::vector<std::string> environment;
-  for (char** entry = environ; *entry != nullptr; ++entry) {
-    if (!std::string_view(*entry).starts_with(kPrefix)) environment.emplace_back(*entry);
-  }
+  std::vector<std::string> environment = whole_environment();
+  std::erase_if(environment, [](const std::string& entry) { return entry.starts_with(kPrefix); });
   auto settings = options_.settings;
-  settings.insert(
-      {{"MANAGED_TRANSPORT_VER", "1"}, {"STATE_LOCATION", folder()}, {"EXIT_ON_STDIN_CLOSE", "1"}});
+  settings.insert({{"MANAGED_TRANSPORT_VER", "1"},
+                   {"STATE_LOCATION", folder().string()},
+                   {"EXIT_ON_STDIN_CLOSE", "1"}});
   for (const auto& [name, value] : settings) {
     environment.push_back(fmt::format("{}{}={}", kPrefix, name, value));
   }
@@ -162,12 +162,15 @@ void Transport::read_line(const std::string& line) {
   if (options_.settings.contains("PROXY") && !uses_proxy_) throw Error("cannot use a proxy");
   for (const std::string& name : options_.methods) {
     if (!methods_.contains(lower_case(name))) throw Error("does not offer " + name);
-    if (copy_ && copy_->is_on_trial() && !options_.is_unchanged(methods_.at(lower_case(name)))) {
-      throw Error("has other keys than before its crash");
-    }
+  }
+  const bool is_unchanged = std::ranges::all_of(options_.methods, [this](const std::string& name) {
+    return options_.is_unchanged(methods_.at(lower_case(name)));
+  });
+  if (copy_ && copy_->is_on_trial() && !is_unchanged) {
+    throw Error("has other keys than before its crash");
   }
   refusal_.clear();
-  if (copy_) copy_->save();
+  if (copy_ && is_unchanged) copy_->save();
   stage_ = Stage::kReady;
 }
 
@@ -191,7 +194,8 @@ std::vector<std::string> read_transport_program(const Setting& arguments) {
   const Setting& given = arguments["transport-program"];
   std::vector<std::string> command = words_of(given.text());
   if (command.empty()) given.fail("the command is empty");
-  if (command[0].find('/') != std::string::npos) command[0] = given.part(command[0]).path();
+  if (command[0].find('/') != std::string::npos)
+    command[0] = given.part(command[0]).path().string();
   return command;
 }
 

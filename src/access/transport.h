@@ -36,7 +36,8 @@ class Transport {
     // If set, it is given a WorkingCopy of this folder. obfs4proxy rewrites its key in place at
     // every start.
     std::optional<Path> originals;
-    // Whether it offers what it did before. If not, it is started again without what a crash left.
+    // Whether it offers what it did before. If not, nothing that it stores is saved, and it is
+    // started again without what a crash left.
     std::function<bool(const Method&)> is_unchanged = [](const Method&) { return true; };
   };
 

@@ -12,6 +12,7 @@
 #include <system_error>
 
 #include "base/error.h"
+#include "base/file_descriptor.h"
 
 namespace lh {
 namespace {
@@ -39,11 +40,20 @@ siginfo_t ending_of(pid_t pid) {
 
 }  // namespace
 
+struct TransportProcess::State {
+  // Both its input and its output.
+  FileDescriptor socket;
+  pid_t pid = 0;
+  Duration stopping_for{};
+  bool signalled = false;
+};
+
 TransportProcess::TransportProcess(std::vector<std::string> command,
-                                   std::vector<std::string> environment) {
+                                   std::vector<std::string> environment)
+    : state_(std::make_unique<State>()) {
   std::array<int, 2> ends{};
   if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0) refuse(errno);
-  socket_ = FileDescriptor(ends[0]);
+  state_->socket = FileDescriptor(ends[0]);
   const FileDescriptor theirs(ends[1]);
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
@@ -56,7 +66,7 @@ TransportProcess::TransportProcess(std::vector<std::string> command,
   sigemptyset(&none);
   posix_spawnattr_setsigmask(&attributes, &none);
   posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGMASK);
-  const int code = posix_spawnp(&pid_, command.front().c_str(), &actions, &attributes,
+  const int code = posix_spawnp(&state_->pid, command.front().c_str(), &actions, &attributes,
                                 pointers_to(command).data(), pointers_to(environment).data());
   posix_spawnattr_destroy(&attributes);
   posix_spawn_file_actions_destroy(&actions);
@@ -64,38 +74,39 @@ TransportProcess::TransportProcess(std::vector<std::string> command,
 }
 
 TransportProcess::~TransportProcess() {
-  kill(-pid_, SIGKILL);
-  waitpid(pid_, nullptr, 0);
+  kill(-state_->pid, SIGKILL);
+  waitpid(state_->pid, nullptr, 0);
 }
 
 void TransportProcess::await_output(Duration longest) const {
-  pollfd wanted{.fd = socket_.get(), .events = POLLIN};
+  pollfd wanted{.fd = state_->socket.get(), .events = POLLIN};
   poll(&wanted, 1, static_cast<int>(longest / 1ms));
 }
 
 std::string TransportProcess::read() const {
   std::string text(kMostRead, '\0');
-  const ssize_t size = recv(socket_.get(), text.data(), text.size(), MSG_DONTWAIT);
+  const ssize_t size = recv(state_->socket.get(), text.data(), text.size(), MSG_DONTWAIT);
   if (size == 0 || (size < 0 && (errno != EAGAIN || has_ended()))) throw Error("has ended");
   text.resize(std::max<ssize_t>(size, 0));
   return text;
 }
 
-bool TransportProcess::has_ended() const { return ending_of(pid_).si_pid != 0; }
+bool TransportProcess::has_ended() const { return ending_of(state_->pid).si_pid != 0; }
 
 bool TransportProcess::has_ended_well() const {
-  const siginfo_t info = ending_of(pid_);
+  const siginfo_t info = ending_of(state_->pid);
   return info.si_code == CLD_EXITED && info.si_status == 0;
 }
 
 bool TransportProcess::wind_down(Duration pause) {
-  shutdown(socket_.get(), SHUT_WR);
+  shutdown(state_->socket.get(), SHUT_WR);
   // If the program is a wrapper, the real one holds the output open for as long as it runs.
   std::array<char, kMostRead> ignored{};
-  const bool closed = recv(socket_.get(), ignored.data(), ignored.size(), MSG_DONTWAIT) == 0;
-  if ((closed && has_ended()) || stopping_for_ >= kKillAfter) return true;
-  if (stopping_for_ >= kSignalAfter && !std::exchange(signalled_, true)) kill(-pid_, SIGTERM);
-  stopping_for_ += pause;
+  const bool closed = recv(state_->socket.get(), ignored.data(), ignored.size(), MSG_DONTWAIT) == 0;
+  if ((closed && has_ended()) || state_->stopping_for >= kKillAfter) return true;
+  if (state_->stopping_for >= kSignalAfter && !std::exchange(state_->signalled, true))
+    kill(-state_->pid, SIGTERM);
+  state_->stopping_for += pause;
   return false;
 }
 

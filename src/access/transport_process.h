@@ -1,16 +1,16 @@
 #pragma once
 
+#include <memory>
 #include <string>
 #include <vector>
 
-#include "base/file_descriptor.h"
 #include "base/time.h"
 
 namespace lh {
 
-// A transport's program and all that it starts, which are killed with this object. One socket is
-// both its input and its output. Its standard error is thrown away, since it may name users and
-// bridges in any form. Unlike a Child, it can be started while there are other threads.
+// A transport's program and all that it starts, which are killed with this object. Its standard
+// error is thrown away, since it may name users and bridges in any form. Unlike a Child, it can be
+// started while there are other threads.
 class TransportProcess {
  public:
   // Throws Error.
@@ -29,10 +29,8 @@ class TransportProcess {
   [[nodiscard]] bool wind_down(Duration pause);
 
  private:
-  FileDescriptor socket_;
-  pid_t pid_ = 0;
-  Duration stopping_for_{};
-  bool signalled_ = false;
+  struct State;
+  std::unique_ptr<State> state_;
 };
 
 }  // namespace lh

@@ -81,7 +81,7 @@ void WorkingCopy::record() const {
   Bytes content = copy_of(bytes_of(kHeading));
   for (const auto& [name, digest] : copied_) {
     append(content, digest.bytes);
-    append(content, bytes_of(name.native() + '\0'));
+    append(content, bytes_of(name.string() + '\0'));
   }
   replace_file(copy_ / kMarker, content);
 }
@@ -113,6 +113,11 @@ void WorkingCopy::renew() {
 bool WorkingCopy::is_on_trial() {
   const std::lock_guard lock(mutex_);
   return on_trial_;
+}
+
+bool WorkingCopy::has_saved() {
+  const std::lock_guard lock(mutex_);
+  return seen_.has_value();
 }
 
 void WorkingCopy::save() {

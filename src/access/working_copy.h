@@ -21,6 +21,8 @@ class WorkingCopy {
   // written, so it is on trial until `save`, and a second renewal before then drops it.
   void renew();
   bool is_on_trial();
+  // Since the last renewal.
+  bool has_saved();
   // For when the program is known not to be in the middle of a write.
   void save();
   // Saves the files that are as they were at the last call. Nothing between `renew` and `save`.

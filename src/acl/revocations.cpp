@@ -67,8 +67,7 @@ Revocations::List Revocations::against(const DhPublic& client) const {
   const Name common = name_of(client);
   List found;
   std::ranges::copy_if(list_, std::back_inserter(found), [&](const wire::Revocation& one) {
-    return std::equal(common.begin(), common.begin() + kClientBytes, one.client.begin()) &&
-           (one.client != common || one.stamp % 2 == 1);
+    return are_of_one_client({common}, one) && (one.client != common || one.stamp % 2 == 1);
   });
   return found;
 }
@@ -98,6 +97,10 @@ Revocations::List Revocations::page(std::size_t number) const {
 bool Revocations::are_in(const List& others) const {
   return std::ranges::all_of(
       page(0), [&](const wire::Revocation& one) { return std::ranges::count(others, one) > 0; });
+}
+
+bool are_of_one_client(const wire::Revocation& one, const wire::Revocation& other) {
+  return std::equal(one.client.begin(), one.client.begin() + kClientBytes, other.client.begin());
 }
 
 Revocations::List lifts_in(Revocations::List list) {

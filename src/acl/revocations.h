@@ -46,6 +46,7 @@ class Revocations {
   wire::RevocationsDigest digest_;
 };
 
+bool are_of_one_client(const wire::Revocation& one, const wire::Revocation& other);
 // The even stamps, by which releases before 0.5.0 lifted revocations.
 Revocations::List lifts_in(Revocations::List list);
 

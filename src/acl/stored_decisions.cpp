@@ -48,13 +48,26 @@ std::optional<Decisions> unframed(std::uint8_t version, ByteSpan whole) {
   return body && std::ranges::equal(framed(version, *body), whole) ? body : std::nullopt;
 }
 
+// An `allow` of 0.4.1 changed only the client's common entry. It also lifted the earlier entries by
+// which a newer host names each `revoke`, since that release did not heed them.
+Revocations::List lifted_by(const Revocations::List& all) {
+  const Revocations::List lifts = lifts_in(all);
+  Revocations::List lifted;
+  std::ranges::copy_if(all, std::back_inserter(lifted), [&](const wire::Revocation& one) {
+    return std::ranges::any_of(lifts, [&](const wire::Revocation& lift) {
+      return are_of_one_client(lift, one) && lift.stamp >= one.stamp;
+    });
+  });
+  return lifted;
+}
+
 ClientDecisions migrated(const Decisions2& old) {
   ClientDecisions next{.setting = old.setting,
                        .struck = old.struck,
                        .unfinished = old.unfinished,
                        .revocations = old.revocations,
                        .own = old.own,
-                       .lifted = lifts_in(old.revocations),
+                       .lifted = lifted_by(old.revocations),
                        .generation = old.generation,
                        .service = old.service,
                        .hosts = old.hosts,

@@ -332,6 +332,10 @@ Json Authority::Parts::status() const {
   const Roster& roster = *view_.current();
   const auto clock = view_.clock_complaint();
   const auto notice = view_.upgrade_notice();
+  Json unheard = Json::array();
+  for (const auto& [peer, colleague] : council_.colleagues()) {
+    if (!council_.in_touch(colleague)) unheard.push_back(to_text(peer));
+  }
   return {{"healthy", !why},
           {"trouble", why ? Json(*why) : Json()},
           {"id", to_text(id())},
@@ -346,6 +350,7 @@ Json Authority::Parts::status() const {
           {"relays_heard", reception_.heard(roster)},
           {"rings", rings_status(roster)},
           {"authorities", colleagues_status(roster, council_)},
+          {"out_of_touch", unheard},
           {"motions", motions_.all().size()},
           {"upgrade", notice ? Json(*notice) : Json()},
           {"clock", clock ? Json(*clock) : Json()}};

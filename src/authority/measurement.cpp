@@ -12,11 +12,11 @@ constexpr int kHelpersCompared = 4;
 constexpr Duration kShortestSample = 250ms;
 constexpr Duration kLongestSample = 1s;
 constexpr double kRise = 1.15;
-// The rate must stay level for this long, or for a few samples and this many bytes. Either
+// The rate must stay level for this long, or for a few samples and this many cells. Either
 // outlasts the burst that a shaper usually allows.
 constexpr Duration kLevelTime = 2s;
 constexpr int kLevelSamples = 2;
-constexpr std::uint64_t kLevelBytes = 8 << 20;
+constexpr std::uint64_t kLevelCells = (8 << 20) / kCellSize;
 constexpr Duration kLongestMeasurement = 10s;
 
 // Draws the other relays of a measurement's paths by weight, and prefers those with most to spare.
@@ -24,7 +24,14 @@ class PathDraw {
  public:
   PathDraw(const Roster& roster, Random& random, const RelayInfo& relay,
            const Measurement::Estimate& estimate)
-      : roster_(roster), random_(random), relay_(relay), estimate_(estimate) {}
+      : roster_(roster), random_(random), relay_(relay), estimate_(estimate) {
+    std::vector<double> known;
+    for (const RelayInfo& other : roster.relays()) {
+      if (const auto rate = estimate(other)) known.push_back(*rate);
+    }
+    std::ranges::sort(known);
+    if (!known.empty()) usual_ = known[known.size() / 2];
+  }
 
   std::optional<TestDownload::Relays> next() {
     const bool pinnable = relay_.relay_class == RelayClass::kPinnable;
@@ -60,10 +67,11 @@ class PathDraw {
     return best;
   }
 
-  // One that is unmeasured gets the benefit of the doubt only once, or it could slow every path.
+  // An unmeasured relay's word counts only once, or it could slow every path. Then it is taken for
+  // a usual one: at any less, the few that are measured would carry every path, and be the limit.
   double spare(const RelayInfo* other) {
     const int uses = uses_[other->id];
-    const double guess = uses == 0 ? std::min(other->weight, kAssumedCapacity) : 1;
+    const double guess = uses == 0 ? std::min(other->weight, kAssumedCapacity) : usual_;
     return estimate_(*other).value_or(guess) / (1 + uses);
   }
 
@@ -71,6 +79,8 @@ class PathDraw {
   Random& random_;
   const RelayInfo& relay_;
   const Measurement::Estimate& estimate_;
+  // The median of those that are measured.
+  double usual_ = 1;
   std::map<NodeId, int> uses_;
   bool lacking_ = false;
 };
@@ -109,8 +119,8 @@ std::uint64_t Measurement::received() const {
 }
 
 double Measurement::rate_between(const Sample& from, const Sample& to) {
-  const double cells = static_cast<double>(to.received - from.received) / wire::kRecordSize;
-  return cells * kCellSize / 1000 / in_seconds(to.time - from.time);
+  return static_cast<double>(to.cells - from.cells) * kCellSize / 1000 /
+         in_seconds(to.time - from.time);
 }
 
 void Measurement::sample() {
@@ -118,7 +128,7 @@ void Measurement::sample() {
   if (2 * std::ranges::count_if(downloads_, &TestDownload::rationed) >= std::ssize(downloads_)) {
     return on_done(std::nullopt);
   }
-  const Sample before = std::exchange(last_, {loop_.now(), received()});
+  const Sample before = std::exchange(last_, {loop_.now(), context_.payloads_received});
   if (const double rate = rate_between(before, last_); rate >= kRise * plateau_rate_) {
     plateau_ = before;
     plateau_rate_ = rate;
@@ -127,8 +137,8 @@ void Measurement::sample() {
     ++level_samples_;
   }
   const bool level =
-      level_samples_ >= kLevelSamples && (last_.time >= plateau_.time + kLevelTime ||
-                                          last_.received >= plateau_.received + kLevelBytes);
+      level_samples_ >= kLevelSamples &&
+      (last_.time >= plateau_.time + kLevelTime || last_.cells >= plateau_.cells + kLevelCells);
   if (level || last_.time >= began_ + kLongestMeasurement ||
       std::ranges::all_of(downloads_, &TestDownload::failed)) {
     const bool online = std::ranges::any_of(downloads_, &TestDownload::reached_guard);

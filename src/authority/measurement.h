@@ -23,7 +23,8 @@ class Measurement {
  private:
   struct Sample {
     Time time;
-    std::uint64_t received = 0;
+    // Both ways. At a slow relay, acknowledgements are a quarter of what it sends.
+    std::uint64_t cells = 0;
   };
 
   static double rate_between(const Sample& from, const Sample& to);

@@ -162,20 +162,6 @@ void replace_file(const Path& path, ByteSpan content, IfUnsynced left) {
   fail("write", path, code);
 }
 
-std::optional<std::string> read_label(const Path& path) {
-  const std::string start = path.filename().string() + "-";
-  std::optional<std::string> last;
-  std::error_code error;
-  for (const Path& file :
-       std::filesystem::directory_iterator(absolute(path).parent_path(), error)) {
-    const std::string name = file.filename();
-    // A backup that is copied over the folder can leave several.
-    if (name.starts_with(start)) last = std::max(last, std::optional(name.substr(start.size())));
-  }
-  if (error) fail("list the folder of", path, error.value());
-  return last;
-}
-
 void write_label(const Path& path, const std::string& text) {
   const auto named = [&](const std::string& label) { return path.string() + "-" + label; };
   const auto old = read_label(path);

@@ -3,19 +3,12 @@
 #include "base/error.h"
 #include "crypto/client_key_text.h"
 #include "crypto/text.h"
-#include "directory/any_key.h"
 
 namespace lh::capi {
 namespace {
 
 std::string_view required_text(const char* text, const std::string& name) {
   return &required(text, name);
-}
-
-// A later release's option must not be ignored, since safety may rest on it.
-void require_unused(std::span<void* const> reserved) {
-  if (std::ranges::count(reserved, nullptr) == std::ssize(reserved)) return;
-  throw UsageError("the options were not zeroed, or are for a later release of the library");
 }
 
 Path read_path(const char* text, const std::string& name) {
@@ -43,14 +36,12 @@ AccessSettings access_of(const lh_node_options& options) {
   return read_access(all);
 }
 
-Readers readers_for(int admit) {
-  if (admit == LH_ADMIT_ANYONE) return std::nullopt;
-  if (admit == LH_ADMIT_ANY_KEY) return any_key();
-  if (admit == LH_ADMIT_ALLOWED) return Readers(std::in_place);
-  throw UsageError("admit is not an lh_admit");
-}
-
 }  // namespace
+
+void require_unused(std::span<void* const> reserved) {
+  if (std::ranges::count(reserved, nullptr) == std::ssize(reserved)) return;
+  throw UsageError("the options were not zeroed, or are for a later release of the library");
+}
 
 Settings read_settings(const lh_node_options* options) {
   require_unused(required(options, "options").reserved);
@@ -59,23 +50,6 @@ Settings read_settings(const lh_node_options* options) {
   settings.network = NetworkFile::load(read_path(options->network, "network"));
   settings.access = access_of(*options);
   return settings;
-}
-
-ServiceConfig read_service(const lh_listen_options* options) {
-  const lh_listen_options given = options != nullptr ? *options : lh_listen_options{};
-  require_unused(given.reserved);
-  ServiceConfig config;
-  config.clients = readers_for(given.admit);
-  if (given.name == nullptr) {
-    config.key = given.secret_key != nullptr ? read_secret(given.secret_key) : Secret::generate();
-    config.name = to_hex(ByteSpan(derive(*config.key, "listener name", {}).bytes).first(16));
-    return config;
-  }
-  if (given.secret_key != nullptr) throw UsageError("give a name or a secret_key, and not both");
-  config.name = lower_case(given.name);
-  if (!is_service_name(config.name))
-    throw UsageError("a name is 1 to 64 letters, digits, '-' and '_'");
-  return config;
 }
 
 Destination read_destination(const char* address, int port, const lh_dial_options& options,

@@ -5,8 +5,9 @@
 // Checks what an application has passed, and copies it. Each throws UsageError or Problem.
 namespace lh::capi {
 
+// A later release's option must not be ignored, since safety may rest on it.
+void require_unused(std::span<void* const> reserved);
 Settings read_settings(const lh_node_options* options);
-ServiceConfig read_service(const lh_listen_options* options);
 // `as` is the listener that the options name, if any.
 Destination read_destination(const char* address, int port, const lh_dial_options& options,
                              const Listener* as);

@@ -11,8 +11,6 @@ namespace {
 // For an application that dials, and then only waits for an event.
 constexpr Duration kAwaitRequest = 5ms;
 constexpr Duration kLongestDelivery = 5s;
-// For receipts and resets to leave. A peer that gets none tries to resume for 45 s.
-constexpr Duration kLastWords = 250ms;
 // Readiness has many causes and no one event, so it is looked for, ever more seldom.
 constexpr Duration kFirstLook = 10ms;
 constexpr Duration kSlowestLook = 2s;
@@ -47,17 +45,10 @@ Client& Engine::client() {
   return node_.start_client(folder("client"), options);
 }
 
-Host& Engine::host() {
-  if (node_.host() != nullptr) return *node_.host();
-  Host::Options options;
-  options.network = settings_.network;
-  return node_.start_host(folder("host"), options);
-}
-
 Json Engine::status() {
   return {{"asleep", node_.is_asleep()},
           {"client", node_.client() != nullptr ? node_.client()->status() : Json()},
-          {"host", node_.host() != nullptr ? node_.host()->status() : Json()}};
+          {"host", host_status()}};
 }
 
 void Engine::dial(const Destination& destination, const std::shared_ptr<Stream>& stream) {
@@ -99,72 +90,9 @@ void Engine::fail_dials(const Problem& problem) {
   }
 }
 
-void Engine::prepare(const ServiceConfig& config, const DiskDone& done) {
-  remove_if_closed(config.name);
-  if (services_.contains(config.name)) throw UsageError("a listener has that name or key already");
-  host().prepare(config, done);
-}
-
-void Engine::listen(ServiceConfig config, std::uint16_t port,
-                    const std::shared_ptr<Listener>& listener) {
-  const std::string name = config.name;
-  config.ports[port].built_in = [this, name](const auto& /*alias*/, const auto& client) {
-    return take_visitor(services_.at(name), client);
-  };
-  config.ports[port].backlog_left = [listener] { return listener->backlog_left(); };
-  const Identity& identity = host().add(config).identity();
-  listener->address = identity.key();
-  if (identity.secret()) listener->client_key = client_key_of(*identity.secret());
-  Served& served = services_.try_emplace(name, loop_).first->second;
-  served.listener = listener;
-  const Task unused = served.lifetime.guard([this, name, &served] {
-    served.removal.start(kLastWords, [this, name] { remove_if_closed(name); });
-  });
-  served.use = {nullptr, [hub = hub_, unused](void* /*none*/) { hub->post(unused); }};
-}
-
-std::unique_ptr<Pipe> Engine::take_visitor(const Served& served,
-                                           const std::optional<DhPublic>& client) {
-  const auto stream = std::make_shared<Stream>(hub_, client);
-  auto pipe = stream->open_pipe(loop_, 0, served.use);
-  if (served.listener && served.listener->offer(stream)) return pipe;
-  if (served.listener) return nullptr;
-  // It was promised before the listener closed, and has nothing to wait for.
-  stream->reset();
-  return pipe;
-}
-
-void Engine::stop_listening(const std::string& name) {
-  host().require(name).drain();
-  Served& served = services_.at(name);
-  served.watch.stop();
-  served.listener.reset();
-  served.use.reset();
-}
-
-void Engine::remove_if_closed(const std::string& name) {
-  const auto served = services_.find(name);
-  if (served == services_.end() || served->second.listener) return;
-  host().remove(name);
-  services_.erase(served);
-}
-
-Host& Engine::host_of(const Listener& listener) {
-  const auto served = services_.find(listener.name());
-  if (served == services_.end() || served->second.listener.get() != &listener)
-    throw Problem(LH_CLOSED, "the listener has been closed");
-  return host();
-}
-
 std::optional<std::string> Engine::client_trouble(Object& waiter) {
   return watch(
       client_watch_, [&origin = client().origin()] { return origin.trouble(); }, waiter);
-}
-
-std::optional<std::string> Engine::trouble(Listener& listener) {
-  const Service& service = host_of(listener).require(listener.name());
-  return watch(
-      services_.at(listener.name()).watch, [&service] { return service.trouble(); }, listener);
 }
 
 std::optional<std::string> Engine::watch(Timer& timer, const Trouble& trouble, Object& waiter,
@@ -193,7 +121,7 @@ void Engine::leave() {
 void Engine::await_delivery(Time deadline) {
   if (hub_->undelivered > 0 && loop_.now() < deadline)
     return leaving_.start(kFirstLook, [this, deadline] { await_delivery(deadline); });
-  if (node_.host() != nullptr) host().drain(0s, [] {});
+  drain_host();
   leaving_.start(kLastWords, [this] { loop_.stop(); });
 }
 

@@ -43,6 +43,9 @@ class Engine {
   void leave();
 
  private:
+  // For receipts and resets to leave. A peer that gets none tries to resume for 45 s.
+  static constexpr Duration kLastWords = 250ms;
+
   using Trouble = std::function<std::optional<std::string>()>;
   struct Dialling {
     Dialling(Scheduler& scheduler, std::shared_ptr<Stream> its)
@@ -65,6 +68,9 @@ class Engine {
   Path folder(std::string_view role) const;
   Client& client();
   Host& host();
+  // Null, and nothing, if there is no host.
+  Json host_status();
+  void drain_host();
   std::unique_ptr<Pipe> take_visitor(const Served& served, const std::optional<DhPublic>& client);
   void remove_if_closed(const std::string& name);
   void place_call(const Destination& destination, Dialling& dialling);

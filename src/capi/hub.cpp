@@ -1,7 +1,5 @@
 #include "capi/hub.h"
 
-#include <sys/eventfd.h>
-
 #include "base/error.h"
 
 namespace lh::capi {
@@ -11,16 +9,12 @@ Deadline::Deadline(int timeout_ms) {
   if (timeout_ms != LH_FOREVER) time_ = Clock::now() + std::chrono::milliseconds(timeout_ms);
 }
 
-Hub::Hub() : bell_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
-  if (!bell_) throw Error("cannot start a node: " + std::generic_category().message(errno));
-}
-
 void Hub::set_loop(Scheduler* loop) {
   const std::lock_guard lock(mutex_);
   loop_ = loop;
   if (loop != nullptr) return;
   if (undelivered > 0) fate_ = Fate::kLost;
-  eventfd_write(bell_.get(), 1);
+  bell_.ring();
   changed_.notify_all();
 }
 
@@ -42,7 +36,7 @@ void Hub::post(const Task& task) {
 void Hub::add_event(Id id, const lh_event& event) {
   const std::lock_guard lock(mutex_);
   if (!events_.try_emplace(id, event).second) return;
-  if (events_.size() == 1) eventfd_write(bell_.get(), 1);
+  if (events_.size() == 1) bell_.ring();
   changed_.notify_one();
 }
 
@@ -66,8 +60,7 @@ std::optional<lh_event> Hub::take_event(const Deadline& deadline) {
 
 void Hub::erase(std::map<Id, lh_event>::iterator event) {
   events_.erase(event);
-  eventfd_t rings = 0;
-  if (events_.empty() && loop_ != nullptr) eventfd_read(bell_.get(), &rings);
+  if (events_.empty() && loop_ != nullptr) bell_.silence();
 }
 
 }  // namespace lh::capi

@@ -4,10 +4,10 @@
 #include <condition_variable>
 #include <map>
 
-#include "base/file_descriptor.h"
 #include "base/scheduler.h"
 #include "capi/problem.h"
 #include "session/fate.h"
+#include "system/descriptors.h"
 
 namespace lh::capi {
 
@@ -38,8 +38,6 @@ class Deadline {
 // Any thread may use it, even with another lock held, and it may outlive the loop.
 class Hub {
  public:
-  Hub();
-
   // Null once the loop has stopped.
   void set_loop(Scheduler* loop);
   // Without a loop, the task is dropped.
@@ -50,7 +48,7 @@ class Hub {
   void drop_event(Id id);
   // The handles take turns. Throws once the loop has stopped.
   std::optional<lh_event> take_event(const Deadline& deadline);
-  int descriptor() const { return bell_.get(); }
+  int descriptor() const { return bell_.descriptor(); }
 
   // Streams that have been closed, and whose peers have not yet confirmed their last bytes.
   std::atomic<std::size_t> undelivered = 0;
@@ -61,7 +59,7 @@ class Hub {
  private:
   void erase(std::map<Id, lh_event>::iterator event);
 
-  const FileDescriptor bell_;
+  const Bell bell_;
   std::mutex mutex_;
   std::condition_variable changed_;
   Scheduler* loop_ = nullptr;

@@ -1,72 +1,14 @@
-// The exported functions. Each finds its objects, checks its arguments, and passes the call on.
-#include <fcntl.h>
-#include <poll.h>
-
-#include <climits>
+// The exported functions, but for listeners'. Each finds its objects, checks its arguments, and
+// passes the call on.
 #include <nlohmann/json.hpp>
 
 #include "base/log.h"
-#include "capi/arguments.h"
-#include "capi/handles.h"
-#include "capi/node_thread.h"
+#include "capi/border.h"
 #include "crypto/client_key_text.h"
+#include "system/descriptors.h"
 
 namespace lh::capi {
 namespace {
-
-template <class Handle>
-Handle* handle_of(Id id) {
-  return reinterpret_cast<Handle*>(id);  // NOLINT(performance-no-int-to-ptr): it is never followed.
-}
-
-template <class Handle>
-using ObjectOf =
-    std::conditional_t<std::is_same_v<Handle, lh_node>, NodeThread,
-                       std::conditional_t<std::is_same_v<Handle, lh_listener>, Listener, Stream>>;
-
-template <class Handle>
-auto find(Handle* handle, decltype(handles::find) look = handles::find) {
-  using Kind = ObjectOf<Handle>;
-  return std::static_pointer_cast<Kind>(look(reinterpret_cast<Id>(handle), typeid(Kind)));
-}
-
-lh_stream* add(const std::shared_ptr<Stream>& stream) {
-  const auto event = [](Id id) { return lh_event{.stream = handle_of<lh_stream>(id)}; };
-  return event(handles::add(stream, event)).stream;
-}
-
-lh_listener* add(const std::shared_ptr<Listener>& listener) {
-  const auto event = [](Id id) { return lh_event{.listener = handle_of<lh_listener>(id)}; };
-  return event(handles::add(listener, event)).listener;
-}
-
-std::shared_ptr<NodeThread> node_of(const Listener& listener) {
-  auto node = listener.node.lock();
-  if (!node) throw Problem(LH_CLOSED, "the node has been closed");
-  return node;
-}
-
-// For a call that only succeeds or fails.
-template <class Body>
-int run(const Body& body) noexcept {
-  return exported([&] {
-    body();
-    return LH_OK;
-  });
-}
-
-// For one that fills in a result. A failure leaves that zeroed.
-template <class Result, class Make>
-int produce(Result* result, const Make& make) noexcept {
-  Result made{};
-  const int outcome = run([&] {
-    required(result, "the place for the result");
-    made = make();
-  });
-  if (result != nullptr) *result = made;
-  wipe({reinterpret_cast<std::uint8_t*>(&made), sizeof(Result)});
-  return outcome;
-}
 
 void require_buffer(const void* bytes, std::size_t size) {
   if (bytes == nullptr && size > 0) throw UsageError("the buffer is NULL");
@@ -75,24 +17,6 @@ void require_buffer(const void* bytes, std::size_t size) {
 
 int on_node(lh_node* node, const std::function<void(Engine&)>& work) noexcept {
   return run([&] { find(node)->call(work); });
-}
-
-using ListChange = void(Host&, Listener&, const DhPublic&, const DiskDone&);
-
-int change_list(lh_listener* listener, const char* public_key, ListChange change) noexcept {
-  return run([&] {
-    const auto found = find(listener);
-    node_of(*found)->await([=, key = read_public_key(public_key)](Engine& engine, auto& done) {
-      change(engine.host_of(*found), *found, key, done);
-    });
-  });
-}
-
-// A reader that has stopped must not stop the nodes. A pipe that has room takes PIPE_BUF at once.
-void write_if_room(int descriptor, std::string_view line) {
-  pollfd room{descriptor, POLLOUT, 0};
-  if (poll(&room, 1, 0) != 1 || room.revents != POLLOUT) return;
-  std::ignore = write(descriptor, line.data(), std::min<std::size_t>(line.size(), PIPE_BUF));
 }
 
 void silence_log() {
@@ -117,8 +41,9 @@ int lh_retry_after() { return static_cast<int>(last_problem().retry_after.count(
 int lh_log_to(int descriptor) {
   return run([&] {
     if (descriptor == -1) return silence_log();
-    const auto copy = std::make_shared<FileDescriptor>(fcntl(descriptor, F_DUPFD_CLOEXEC, 0));
+    const auto copy = std::make_shared<FileDescriptor>(copy_descriptor(descriptor));
     if (!*copy) throw UsageError("that descriptor is not open");
+    // A reader that has stopped must not stop the nodes.
     log::divert([copy](std::string_view line) { write_if_room(copy->get(), line); });
   });
 }
@@ -182,67 +107,6 @@ int lh_node_event(lh_node* node, int timeout_ms, lh_event* event) {
     if (!taken) return report({LH_AGAIN, "there is no event"});
     *event = *taken;
     return LH_OK;
-  });
-}
-
-int lh_listen(lh_node* node, int port, const lh_listen_options* options, lh_listener** listener) {
-  return produce(listener, [&] {
-    const auto found = find(node);
-    const std::uint16_t number = read_port(port);
-    const ServiceConfig config = read_service(options);
-    const auto made = std::make_shared<Listener>(found->hub(), config.name);
-    made->node = found;
-    found->await([&](Engine& engine, const DiskDone& done) { engine.prepare(config, done); });
-    found->call([&](Engine& engine) { engine.listen(config, number, made); });
-    return add(made);
-  });
-}
-
-int lh_listener_address(lh_listener* listener, lh_text* address) {
-  return produce(address, [&] { return text_of(format_address(find(listener)->address)); });
-}
-
-int lh_listener_ready(lh_listener* listener, int timeout_ms) {
-  return exported([&] {
-    const auto found = find(listener);
-    return node_of(*found)->await_ready(
-        *found, [&](Engine& engine) { return engine.trouble(*found); }, Deadline(timeout_ms));
-  });
-}
-
-int lh_accept(lh_listener* listener, int timeout_ms, lh_stream** stream) {
-  return produce(stream, [&] {
-    const auto accepted = find(listener)->accept(Deadline(timeout_ms));
-    if (!accepted) throw Problem(LH_AGAIN, "no visitor is waiting");
-    return add(accepted);
-  });
-}
-
-int lh_listener_allow(lh_listener* listener, const char* public_key) {
-  return change_list(
-      listener, public_key, [](Host& host, auto& service, const auto& key, const auto& done) {
-        host.allow(service.name(), {to_hex(key.bytes), key},
-                   [done](const auto& failure, const auto& asked) {
-                     if (const auto doubt = asked.doubt_of_allow(); doubt && !failure)
-                       log::warning("{}", *doubt);
-                     done(failure);
-                   });
-      });
-}
-
-int lh_listener_revoke(lh_listener* listener, const char* public_key) {
-  return change_list(listener, public_key,
-                     [](Host& host, auto& service, const auto& key, const auto& done) {
-                       host.revoke(service.name(), to_hex(key.bytes), done);
-                       service.turn_away(key);
-                     });
-}
-
-int lh_listener_close(lh_listener* listener) {
-  return run([&] {
-    const auto closing = find(listener, handles::take);
-    closing->abandon();
-    node_of(*closing)->post([closing](Engine& engine) { engine.stop_listening(closing->name()); });
   });
 }
 

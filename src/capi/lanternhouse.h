@@ -8,6 +8,7 @@
  * - A handle is a number and not an address. Once it is closed, calls with it return LH_CLOSED, and
  *   so do those that were waiting. Neither a signal nor pthread_cancel ends a wait.
  * - A process that forks while it has a node cannot use the library in the child.
+ * - On Windows it only dials. Paths are in UTF-8, and the DLL stays loaded.
  */
 #ifndef LANTERNHOUSE_H
 #define LANTERNHOUSE_H
@@ -124,7 +125,8 @@ typedef struct lh_event {
   lh_stream* stream;
 } lh_event;
 
-/* A descriptor that polls readable while an event waits. Never read or close it. */
+/* A descriptor that polls readable while an event waits. Never read or close it. On Windows it is a
+ * SOCKET. */
 int lh_node_descriptor(lh_node* node);
 /* Takes one event. A program that waits in the other calls needs none. */
 int lh_node_event(lh_node* node, int timeout_ms, lh_event* event);

@@ -1,40 +1,17 @@
 #include "capi/node_thread.h"
 
-#include <sys/file.h>
-
-#include <csignal>
-
 #include "base/log.h"
-#include "linux/state_folder.h"
+#include "system/state_folder.h"
+#include "system/this_process.h"
 
 namespace lh::capi {
-namespace {
-
-// Signals are the application's, and a thread is born with its parent's mask.
-class SignalsBlocked {
- public:
-  SignalsBlocked() {
-    sigset_t all;
-    sigfillset(&all);
-    pthread_sigmask(SIG_BLOCK, &all, &before_);
-  }
-  SignalsBlocked(const SignalsBlocked&) = delete;
-  SignalsBlocked& operator=(const SignalsBlocked&) = delete;
-  ~SignalsBlocked() { pthread_sigmask(SIG_SETMASK, &before_, nullptr); }
-
- private:
-  sigset_t before_{};
-};
-
-}  // namespace
 
 NodeThread::NodeThread(Settings settings) : Object(std::make_shared<Hub>()) {
   Outcome started;
   auto outcome = started.get_future();
-  {
-    const SignalsBlocked blocked;
+  without_signals([&] {
     thread_ = std::thread(&NodeThread::run, this, std::move(settings), std::move(started));
-  }
+  });
   const auto problem = outcome.get();
   if (!problem) return;
   thread_.join();
@@ -62,8 +39,7 @@ void NodeThread::run(Settings settings, Outcome started) {
   announce();
   engine.reset();
   loop.reset();
-  // A child that the application has forked shares the lock.
-  flock(folder->lock().descriptor(), LOCK_UN);
+  folder->lock().release_for_all();
 }
 
 void NodeThread::abandon() {

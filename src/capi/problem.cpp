@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "linux/state_folder.h"
+#include "system/state_folder.h"
 
 namespace lh::capi {
 namespace {

@@ -1,5 +1,7 @@
 #include "circuit/admission.h"
 
+#include <cmath>
+
 namespace lh {
 namespace {
 
@@ -12,8 +14,24 @@ constexpr Duration kMostPause = 6s;
 // In a surge the losers' questions are a tenth of all packets. So a draw is not worth one if it
 // would lose even at this many times the share that the guard has lately stated.
 constexpr int kMostEasing = 2;
+// In a surge the share of draws that win is below this, and any more would fill the network again.
+constexpr double kShareInSurge = 0.15;
+constexpr double kDrawsForWholeShare = 40;
 
-wire::Luck draw_luck(Random& random) { return static_cast<wire::Luck>(random.below(wire::kLucks)); }
+// The best of that many.
+wire::Luck draw_luck(Random& random, int draws = 1) {
+  std::uint64_t best = 0;
+  while (draws-- > 0) best = std::max(best, random.below(wire::kLucks));
+  return static_cast<wire::Luck>(best);
+}
+
+// Those who have waited go first, so that a short overload delays visits and fails few.
+// See journal/upkeep-that-yields.md.
+int later_draws(wire::Luck least) {
+  const double share = 1 - static_cast<double>(least) / wire::kLucks;
+  return 1 +
+         static_cast<int>(std::ceil(kDrawsForWholeShare * std::max(share - kShareInSurge, 0.0)));
+}
 
 }  // namespace
 
@@ -54,8 +72,8 @@ void VisitAdmission::pause(wire::Luck least) {
 }
 
 void VisitAdmission::ask(const std::shared_ptr<Trunk>& trunk) {
-  luck_ = draw_luck(origin_.random());
   const wire::Luck least = trunk->terms().least_luck;
+  luck_ = draw_luck(origin_.random(), next_question_ == Time::min() ? 1 : later_draws(least));
   const bool lately = origin_.loop().now() < trunk->told_at() + kLeastPause + kMostPause;
   if (lately && wire::kLucks - luck_ > kMostEasing * (wire::kLucks - least)) return pause(least);
   asked_ = trunk;

@@ -81,6 +81,21 @@ void Circuit::extend(const NodeId& relay, const DhPublic& key, wire::HopRole rol
   if (steps_.size() == 1 && channel_->peer()) start_step();
 }
 
+void Circuit::keep_errand(const NodeId& relay, CipherPair ciphers) {
+  if (context_.is_steady()) signals_.ask_point(path_.size());
+  path_.push_back(relay);
+  layers_.push_back(std::move(ciphers));
+}
+
+wire::HopRequest Circuit::request_for(std::size_t position, wire::HopRole role) const {
+  wire::HopRequest request{static_cast<std::uint8_t>(position), std::move(role)};
+  const bool introduces =
+      context_.yields && std::holds_alternative<wire::ToIntroPoint>(request.role);
+  if (context_.is_steady() && (introduces || std::holds_alternative<wire::Forward>(request.role)))
+    request.extensions.set(wire::TellIfLate{});
+  return request;
+}
+
 // True if it has to wait, in which case it starts the step later or closes.
 bool Circuit::await_trunks() {
   const auto late =
@@ -115,8 +130,10 @@ bool Circuit::await_passes() {
 void Circuit::start_step() {
   if (await_trunks()) return;
   const Step& step = steps_.front();
-  const auto position = static_cast<std::uint8_t>(path_.size() - steps_.size());
-  auto request = std::make_unique<const wire::HopRequest>(wire::HopRequest{position, step.role});
+  const std::size_t position = path_.size() - steps_.size();
+  auto request = std::make_unique<const wire::HopRequest>(request_for(position, step.role));
+  if (request->extensions.find(wire::TellIfLate::kTag))
+    step.forwards() ? signals_.ask_forwarder(position) : signals_.ask_point(position);
   context_.workers.compute(
       [key = step.key, request = std::move(request)] { return HopHandshake::begin(key, *request); },
       lifetime_.guard([this](std::optional<HopHandshake> handshake) {
@@ -140,6 +157,7 @@ void Circuit::ask() {
   }
   link_was_open_ = context_.links.round_trip(path_[0]).has_value();
   asked_at_ = context_.loop.now();
+  signals_.note_sent();
   trace_handshake(cause_of(steps_.front().role));
   channel_->append_message(wire::encode(wrap_in_forks(create)));
   if (link_was_open_ && trunks_.empty()) watch_guard();
@@ -150,8 +168,12 @@ wire::Opening Circuit::wrap_in_forks(wire::Opening inner) {
   layers_.clear();
   for (std::size_t hop = trunks_.size(); hop-- > 0;) {
     const auto [head, keys] = trunks_[hop]->take_step();
-    const wire::ForkRequest request{path_[hop + 1], std::move(inner),
-                                    trunks_[hop]->purse().spend()};
+    wire::ForkRequest request{path_[hop + 1], std::move(inner), trunks_[hop]->purse().spend()};
+    if (hop + 1 == trunks_.size() && (hop == 0 || !steps_.front().is_trunk()) &&
+        context_.is_steady()) {
+      request.extensions.set(wire::TellIfLate{});
+      signals_.ask_forwarder(hop);
+    }
     inner = wire::CircuitFork{
         head, keys.seal_request(wire::encode_padded(request, wire::fork_padding(hop)))};
     layers_.insert(layers_.begin(), keys.at_origin());
@@ -209,6 +231,7 @@ void Circuit::measure_pins() {
 }
 
 void Circuit::note_guard_delay(Duration taken) {
+  if (context_.has_left(path_[0])) return;
   const Time now = context_.loop.now();
   context_.pace.note_first_hop(taken - context_.links.quickest(path_[0]).value_or(taken));
   context_.strain.lag_until(path_[0], context_.pace.lag() > 0s ? now + Pace::kLagLasts : now);
@@ -223,10 +246,14 @@ void Circuit::note_round_trip(std::size_t position, Duration taken, Duration own
     if (late > 0s) context_.strain.hold(path_[0], now, kStrainForLateness * late);
     context_.on_guard_timed(path_[0], taken + own_delay);
   }
-  if (position == 2) context_.on_middle_timed(taken);
+  if (position == 2) {
+    context_.pace.note_stem(taken - 3 * context_.links.quickest(path_[0]).value_or(taken));
+    context_.on_middle_timed(taken);
+  }
   // The guard may have had to dial the vanguard, which triples that sample. A client has so few
   // that it would expect the same of every link.
-  if (position != 1 || !context_.yields) context_.pace.record(position, taken);
+  const bool usual = !signals_.was_late() && !context_.has_left(path_[0]);
+  if (usual && (position != 1 || !context_.yields)) context_.pace.record(position, taken);
   if (position == 1) {
     vanguard_->timed(taken, now);
     context_.on_vanguard_timed(std::max(taken - context_.pace.usual(1), 0ns));
@@ -254,7 +281,7 @@ void Circuit::finish_step(Bytes reply) {
   if (link_was_open_ && layers_.empty()) context_.links.time_answer(path_[0], taken);
   if (link_was_open_ || !layers_.empty())
     note_round_trip(layers_.size(), taken, asked_at_ - started_at_);
-  if (std::exchange(overdue_, false)) context_.hedges.regret(now);
+  if (std::exchange(overdue_, false)) context_.hedger.regret();
   context_.workers.compute(
       [initiator = std::move(steps_.front().handshake->initiator), reply = std::move(reply)] {
         return initiator.read(reply);
@@ -303,24 +330,54 @@ void Circuit::on_cell(Channel& /*channel*/, CellBody body) {
 
 // In answer to a fork, an earlier hop may say that the next refused it or was not reached. Its cell
 // has zeros where the next hop's tag would be, and the layers from there on are given up.
-bool Circuit::peel(CellBody body) {
+// With a late signal comes the position of the hop that sent it.
+std::pair<Circuit::Peeled, std::size_t> Circuit::peel(CellBody body) {
   for (std::size_t hop = 0; hop < layers_.size(); ++hop) {
     if (!trunks_.empty() && wire::is_padded(body, kPayloadSize, layer_size(hop))) {
       layers_.erase(layers_.begin() + static_cast<std::ptrdiff_t>(hop), layers_.end());
-      return true;
+      break;
     }
-    if (!wire::peel(layers_[hop].receive, body, hop)) return false;
+    if (!wire::peel(layers_[hop].receive, body, hop)) return {Peeled::kInvalid, hop};
+    if (!carries_payloads_ && std::ranges::equal(body.first(kPayloadSize), wire::kLateSignal) &&
+        wire::is_padded(body, kPayloadSize, layer_size(hop + 1))) {
+      return {signals_.take(hop) ? Peeled::kLateSignal : Peeled::kInvalid, hop};
+    }
   }
-  return true;
+  return {Peeled::kPayload, 0};
+}
+
+// A guard is asked only on a vanguard's trunk, and its word goes for all that waits for that one.
+// They will leave it before it is overdue, so its probe is prompted here.
+void Circuit::hear_signal(std::size_t position) {
+  if (position > 1) return report_late(position);
+  for (Circuit* other : context_.followers) {
+    if (other->vanguard_ != vanguard_) continue;
+    context_.loop.defer(other->lifetime_.guard([other] {
+      if (!other->built() || other->signals_.waiting()) other->report_late(1);
+    }));
+  }
+  if (!strained()) context_.on_vanguard_suspected({path_[0], path_[1]});
+}
+
+void Circuit::report_late(std::size_t position) {
+  signals_.note_late();
+  on_delay(position);
+  on_late(position);
 }
 
 void Circuit::receive(CellBody body) {
   channel_->release(1);
-  if (!peel(body)) return close();
+  const auto [peeled, sender] = peel(body);
+  if (peeled == Peeled::kInvalid) return close();
+  if (peeled == Peeled::kLateSignal) return hear_signal(sender + 1);
+  signals_.note_answer();
   const std::size_t size = layers_.empty() ? kCellBodySize : kPayloadSize;
   if (!wire::is_padded(body, size, layer_size(layers_.size()))) return close();
   if (layers_.size() >= 2) vanguard_->heard = context_.loop.now();
-  if (carries_payloads_) return on_payload(body.first(size));
+  if (carries_payloads_) {
+    ++context_.payloads_received;
+    return on_payload(body.first(size));
+  }
 
   const auto result = assembler_.add(body.first(size), kMostHopMessage);
   if (result == wire::Assembler::Result::kInvalid) return close();
@@ -338,6 +395,7 @@ void Circuit::receive(CellBody body) {
 }
 
 void Circuit::send(ByteSpan message) {
+  signals_.note_sent();
   asked_at_ = context_.loop.now();
   do {
     wire::write_fragment(message, next_payload());
@@ -376,6 +434,7 @@ void Circuit::on_sent(Channel& /*channel*/, std::size_t /*cells*/) {
 void Circuit::suspect() {
   if (path_.empty()) return;
   overdue_ = awaiting_reply_;
+  on_delay(std::nullopt);
   if (!trunks_.empty()) measure_pins();
   context_.on_guard_suspected(path_[0]);
   if (path_.size() >= 2 && !strained()) context_.on_vanguard_suspected({path_[0], path_[1]});

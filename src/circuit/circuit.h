@@ -3,7 +3,9 @@
 #include <list>
 
 #include "base/random.h"
+#include "circuit/hedger.h"
 #include "circuit/hop_handshake.h"
+#include "circuit/late_signals.h"
 #include "circuit/pace.h"
 #include "circuit/strain.h"
 #include "circuit/vanguard_record.h"
@@ -33,7 +35,7 @@ struct CircuitContext {
   Pace pace{loop};
   // Never erased, since circuits point into it. Pins change seldom, so it stays small.
   std::map<PinHop, VanguardRecord> vanguards;
-  HedgeBudget hedges;
+  Hedger hedger{loop};
   Strain strain;
   // Whether it gives way in a congestion. A host does not, since its joins are for visits that have
   // come most of the way.
@@ -43,11 +45,15 @@ struct CircuitContext {
   std::list<Circuit*> followers;
   // Those that carry payloads.
   std::list<Circuit*> carriers;
+  std::uint64_t payloads_received = 0;
+  // Whether another guard has taken over from that one, whose last answers then teach nothing.
+  std::function<bool(const NodeId&)> has_left = [](const NodeId& /*guard*/) { return false; };
   // Something that was sent through this guard is overdue.
   Callback<const NodeId&> on_guard_suspected;
   // False while the roster is the stored one, whose handshake keys may have been erased since.
   std::function<bool()> has_listed_keys = [] { return true; };
-  // Whether Capability::kSteady has started. Until then no vanguard is judged late.
+  // Whether Capability::kSteady has started. Until then no vanguard is judged late, and no hop is
+  // asked for the late signal.
   std::function<bool()> is_steady = [] { return true; };
   // An echo has left for a guard or a vanguard, after that long in this node; and one is back,
   // after that round trip. The queue that it states is left out, since this node may have made it.
@@ -87,10 +93,9 @@ class Circuit final : Channel::Owner {
   // Adds a hop, after those that are still being added.
   void extend(const NodeId& relay, const DhPublic& key, wire::HopRole role);
   // Inside `on_message`: an errand of the last hop has stayed, with these ciphers.
-  void keep_errand(const NodeId& relay, CipherPair ciphers) {
-    path_.push_back(relay);
-    layers_.push_back(std::move(ciphers));
-  }
+  void keep_errand(const NodeId& relay, CipherPair ciphers);
+  // For the hop at that position. It asks for the late signal if that role has a use for one.
+  wire::HopRequest request_for(std::size_t position, wire::HopRole role) const;
   // Every hop's handshake has finished.
   bool built() const { return steps_.empty() && !layers_.empty(); }
   // How many have finished theirs.
@@ -109,6 +114,12 @@ class Circuit final : Channel::Owner {
   // A hop of the origin's own choice had no time for its handshake. If the circuit is kept, it asks
   // a guard or vanguard again a few times, and otherwise closes.
   Callback<> on_refused;
+  // The hop before that position says that it is late. One past the last hop, it is a point's host.
+  // That is one relay's word, so it counts against nobody.
+  Callback<std::size_t> on_late;
+  // For whoever picked its path: the same just before, and nothing when it is suspected. The
+  // handler must not destroy this.
+  Callback<std::optional<std::size_t>> on_delay;
 
   // After `on_reply`. At most kMostHopMessage bytes.
   void send(ByteSpan message);
@@ -189,7 +200,10 @@ class Circuit final : Channel::Owner {
   void on_sent(Channel& channel, std::size_t cells) override;
   void on_ended(Channel& channel) override;
   void receive(CellBody body);
-  bool peel(CellBody body);
+  enum class Peeled : std::uint8_t { kInvalid, kPayload, kLateSignal };
+  std::pair<Peeled, std::size_t> peel(CellBody body);
+  void hear_signal(std::size_t position);
+  void report_late(std::size_t position);
   bool await_trunks();
   bool await_passes();
   void start_step();
@@ -234,6 +248,7 @@ class Circuit final : Channel::Owner {
   mutable bool owes_writable_ = false;
   std::optional<CellBody> draft_;
   wire::Assembler assembler_;
+  LateSignals signals_;
   Timer timer_;
   Lifetime lifetime_;
 };

@@ -15,43 +15,57 @@ Dial::Dial(Origin& origin, Colour colour, const NodeId& last, wire::HopRole requ
       key_(key),
       request_(std::move(request)),
       attempts_left_(attempts),
-      deadline_(origin.loop().now() + limit),
-      timer_(origin.loop()) {
+      step_(origin.hedger(colour), {.can_hedge = [this] { return attempts_left_ > 0; },
+                                    .hedge = [this] { attempt(); },
+                                    .suspect = [this] { return suspect(); }}),
+      limit_(origin.loop()) {
+  limit_.start(limit, [this] { pass_deadline(); });
   attempt();
 }
 
 void Dial::attempt() {
   --attempts_left_;
   ++unanswered_;
+  Origin::StemSource stems;
+  if (doubted_vanguard_ != NodeId{}) {
+    stems = [this](const NodeId& end) {
+      return origin_.stem(colour_, end, doubted_vanguard_).circuit;
+    };
+  }
   const auto place =
-      circuits_.insert(circuits_.end(), origin_.connect(colour_, last_, request_, key_));
+      circuits_.insert(circuits_.end(), origin_.connect(colour_, last_, request_, key_, stems));
   Circuit& circuit = **place;
+  const bool is_steady = origin_.roster().has_started(Capability::kSteady);
+  doubted_vanguard_ = is_steady && circuit.path().size() > 1 ? circuit.path()[1] : NodeId{};
   circuit.on_closed = [this, place] {
     circuits_.erase(place);
+    doubted_vanguard_ = {};
     attempts_left_ > 0 ? attempt() : fail_if_over();
+  };
+  // No other path helps if the last hop is what is late.
+  circuit.on_late = [this, &circuit](std::size_t position) {
+    if (&circuit != circuits_.back().get()) return;
+    if (position > 1) doubted_vanguard_ = {};
+    if (position + 1 < circuit.path().size()) step_.hedge_now();
   };
   circuit.on_reply = [this, place](ByteSpan reply) {
     auto answered = std::move(*place);
     circuits_.erase(place);
     answered->on_closed = nullptr;
     answered->on_reply = nullptr;
+    answered->on_late = nullptr;
     attempts_left_ = 0;
     --unanswered_;
     const auto alive = lifetime_.watch();
     on_reply(std::move(answered), reply);
     if (!alive.expired()) fail_if_over();
   };
-  wait(circuit.patience());
+  step_.expect(circuit.patience());
 }
 
-void Dial::wait(Duration patience) {
-  timer_.start_at(std::min(origin_.loop().now() + patience, deadline_), [this] {
-    if (origin_.loop().now() >= deadline_) return pass_deadline();
-    if (circuits_.empty()) return on_failed();
-    circuits_.back()->suspect();
-    if (attempts_left_ == 0) return wait(deadline_ - origin_.loop().now());
-    origin_.may_hedge(colour_) ? attempt() : wait(origin_.patience(colour_, 4));
-  });
+bool Dial::suspect() {
+  if (!circuits_.empty()) circuits_.back()->suspect();
+  return attempts_left_ > 0;
 }
 
 void Dial::pass_deadline() {
@@ -59,16 +73,17 @@ void Dial::pass_deadline() {
   circuits_.remove_if([&](const auto& circuit) {
     return !overdue || !circuit->awaits_last_reply() || !circuit->strained();
   });
-  if (circuits_.empty()) return on_failed();
   attempts_left_ = 0;
-  deadline_ += kGrace;
-  timer_.start_at(deadline_, [this] { pass_deadline(); });
+  step_.stop();
+  if (circuits_.empty()) return on_failed();
+  limit_.start(kGrace, [this] { pass_deadline(); });
   overdue();
 }
 
 void Dial::fail_if_over() {
   if (!circuits_.empty()) return;
-  timer_.stop();
+  step_.stop();
+  limit_.stop();
   on_failed();
 }
 

@@ -26,7 +26,7 @@ class Dial {
 
  private:
   void attempt();
-  void wait(Duration patience);
+  bool suspect();
   void pass_deadline();
   void fail_if_over();
 
@@ -37,9 +37,11 @@ class Dial {
   const wire::HopRole request_;
   int attempts_left_;
   int unanswered_ = 0;
-  Time deadline_;
   std::list<std::unique_ptr<Circuit>> circuits_;
-  Timer timer_;
+  // That of the newest attempt, unless a late signal has come through it.
+  NodeId doubted_vanguard_;
+  Hedger::Step step_;
+  Timer limit_;
   Lifetime lifetime_;
 };
 

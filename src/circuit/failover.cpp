@@ -1,5 +1,6 @@
 #include "circuit/failover.h"
 
+#include "base/backoff.h"
 #include "base/log.h"
 #include "feed/follower.h"
 #include "roster/classes.h"
@@ -12,6 +13,11 @@ constexpr Duration kSampleGap = 1s;
 constexpr Duration kLookGap = 50ms;
 constexpr Duration kTrialGap = 5s;
 constexpr double kPartsOfWeight = 4;
+// A guard is tested again before the load has used up its room, and for more than that needs.
+constexpr double kProofAhead = 1.5;
+constexpr double kProofTimesLoad = 4;
+// On a line that has not been tested. A client that makes one visit at a time tests none.
+constexpr Duration kBacklogOfVisit = 3s;
 // A vanguard whose quickest answer took longer than this many usual ones was late even then.
 constexpr int kFarthestVanguard = 3;
 
@@ -45,11 +51,12 @@ Failover::Policy Failover::for_host() {
           .least_rate = kLeastGuardWeight / 10.0};
 }
 
-Failover::Failover(CircuitContext& context, SharedTrunks& trunks, PinHealth& health,
+Failover::Failover(CircuitContext& context, SharedTrunks& trunks, PinHealth& health, PinLoad& load,
                    PinChoice& choice, const RosterView& roster, const Policy& policy)
     : context_(context),
       trunks_(trunks),
       health_(health),
+      load_(load),
       choice_(choice),
       roster_(roster),
       policy_(policy) {
@@ -85,10 +92,11 @@ Duration Failover::grace(const PinHop& pin) const {
   return pin.is_guard() ? policy_.guards_grace : policy_.limit;
 }
 
-PinLoad& Failover::load_of(const NodeId& guard) {
-  PinLoad& load = loads_[guard];
-  load.note(context_.links.load(guard).cells_when_heard, now());
-  return load;
+// A bridge has no weight.
+double Failover::most_load(const PinHop& pin) const {
+  const bool is_bridge = pin.is_guard() && choice_.uses_bridges();
+  const RelayInfo* listed = is_bridge ? nullptr : roster_->find(pin.relay);
+  return (listed != nullptr ? listed->weight : kLeastGuardWeight) / kPartsOfWeight;
 }
 
 void Failover::asked(Trunk& trunk, Duration own_delay) {
@@ -98,10 +106,12 @@ void Failover::asked(Trunk& trunk, Duration own_delay) {
   health_.note_own_delay(pin, own_delay);
   const auto [place, is_new] = suspects_.try_emplace(pin, context_.loop);
   Suspect& suspect = place->second;
+  const Links::Load load = context_.links.load(pin.guard);
+  suspect.backlog = std::max(suspect.backlog, load.backlog);
   if (is_new) {
     suspect.trunk = trunk.shared_from_this();
     suspect.since = now();
-    suspect.cells_before = context_.links.load(pin.guard).cells;
+    suspect.cells_before = load.received;
     review_after(pin, excused(pin, quickest(pin)) + grace(pin));
   }
 }
@@ -110,9 +120,14 @@ void Failover::answered(Trunk& trunk, Duration taken) {
   const PinHop pin = hop_of(trunk);
   // A vanguard's echo has passed the guard too.
   const Duration guards = pin.is_guard() ? 0s : health_.lateness(PinHop::of_guard(pin.guard));
-  health_.note_answer(pin, taken - excused(pin, quickest(pin)) - guards);
-  load_of(pin.guard).note_answer(health_.lateness(pin) <= policy_.limit, now());
-  if (suspects_.contains(pin)) review_after(pin, 0s);
+  const Duration excess = taken - excused(pin, quickest(pin));
+  health_.note_answer(pin, excess - guards);
+  load_.note_answer(pin.guard, health_.lateness(pin) <= policy_.limit);
+  if (const auto found = suspects_.find(pin); found != suspects_.end()) {
+    found->second.worst = std::max(found->second.worst, excess);
+    review_after(pin, 0s);
+  }
+  if (pin.is_guard()) prove_room(pin);
   if (const auto next = std::exchange(next_sample_, {}).lock()) sample(*next);
 }
 
@@ -128,6 +143,7 @@ void Failover::review(PinHop pin) {
   Trunk& trunk = *suspect.trunk;
   if (trunk.ended()) return dismiss(pin);
   const Duration overdue = trunk.owed_for() - excused(pin, quickest(pin));
+  suspect.worst = std::max(suspect.worst, overdue);
   health_.note_overdue(pin, overdue >= grace(pin) ? overdue : 0s);
   switch (health_.verdict(pin)) {
     case PinHealth::Verdict::kSilent:
@@ -140,13 +156,12 @@ void Failover::review(PinHop pin) {
       break;
   }
   suspect.late_since = std::min(suspect.late_since, now());
+  if (is_excused(pin)) return dismiss(pin);
   if (!suspect.trial) {
     const RelayInfo* other = choice_.alternative(pin);
-    if (other == nullptr || is_excused(pin)) return dismiss(pin);
-    if (now() >= suspect.late_since + policy_.late_for && !awaits_guard(pin)) {
-      if (may_be_own_doing(pin, *other)) return dismiss(pin);
-      begin_trial(pin, *other);
-    }
+    if (other == nullptr) return dismiss(pin);
+    const bool is_due = now() >= suspect.late_since + policy_.late_for && !awaits_guard(pin);
+    if (is_due && !begin_trial(pin, *other)) return dismiss(pin);
   }
   if (!trunk.owes_echo() && now() >= histories_[pin].asked + policy_.echo_gap) trunk.measure();
   review_after(pin, kLookGap);
@@ -168,24 +183,34 @@ bool Failover::is_excused(const PinHop& pin) const {
          health_.verdict(PinHop::of_guard(pin.guard)) != PinHealth::Verdict::kPrompt;
 }
 
-bool Failover::may_be_own_doing(const PinHop& pin, const RelayInfo& other) {
-  // The link's own mean would lag behind a sudden load.
-  const Suspect& suspect = suspects_.at(pin);
-  const std::uint64_t cells = context_.links.load(pin.guard).cells;
-  const double since_late = static_cast<double>(cells - std::min(suspect.cells_before, cells)) /
-                            in_seconds(std::max(now() - suspect.since, kLookGap));
-  PinLoad& load = load_of(pin.guard);
-  if (!load.is_usual(since_late)) return true;
-  load.note(since_late, now());
-  if (pin.is_guard() && !context_.links.quickest(other.id) && !(policy_.dials && load.is_light()))
-    return true;
-  // A bridge has no weight.
-  const bool is_bridge = pin.is_guard() && choice_.uses_bridges();
-  const RelayInfo* listed = is_bridge ? nullptr : roster_->find(pin.relay);
-  return load.peak() >= (listed != nullptr ? listed->weight : kLeastGuardWeight) / kPartsOfWeight;
+std::uint64_t Failover::cells_since_late(const PinHop& pin) const {
+  const std::uint64_t cells = context_.links.load(pin.guard).received;
+  return cells - std::min(suspects_.at(pin).cells_before, cells);
 }
 
-void Failover::begin_trial(const PinHop& pin, const RelayInfo& other) {
+// The dial shows the node's address, before any trial can show that its own line is full. So the
+// guard must have been later than the cells ahead of its echoes would make it on a slow line.
+bool Failover::may_dial(const NodeId& late_guard) const {
+  const PinHop pin = PinHop::of_guard(late_guard);
+  const Suspect& suspect = suspects_.at(pin);
+  const Links::Load load = context_.links.load(late_guard);
+  const auto cells = static_cast<int>(cells_since_late(pin) + load.unfinished / kCellSize);
+  const Duration explained = suspect.backlog + cells * load.cell_time;
+  return policy_.dials && std::min(suspect.worst, now() - suspect.since) > explained &&
+         load_.longest_queue(late_guard) == 0s;
+}
+
+// False if the lateness may be this node's own doing.
+bool Failover::begin_trial(const PinHop& pin, const RelayInfo& other) {
+  // The link's own mean would lag behind a sudden load.
+  const double lately = static_cast<double>(cells_since_late(pin)) /
+                        in_seconds(std::max(now() - suspects_.at(pin).since, kLookGap));
+  const Links::Load link = context_.links.load(pin.guard);
+  const double load = std::max(link.peak, lately);
+  if (!load_.is_usual(pin.guard, std::max(link.rate, lately))) return false;
+  if (!load_.has_room(pin.guard, load) || load >= most_load(pin)) return false;
+  if (pin.is_guard() && !context_.links.quickest(other.id) && !may_dial(pin.guard)) return false;
+  const double rate = std::max(2 * load, policy_.least_rate);
   const PinHop rival{pin.is_guard() ? other.id : pin.guard, other.id};
   // It must save half of the delay. If it is late by its own standard, the queue is everywhere.
   const Duration saving = health_.lateness(pin) / 2;
@@ -196,10 +221,45 @@ void Failover::begin_trial(const PinHop& pin, const RelayInfo& other) {
       context_,
       PinTrial::Terms{.guard = peer_of(*choice_.find(rival.guard)),
                       .trunk = std::bind_front(&Failover::trunk_to, this, rival),
+                      .longest_dial = 2 * quickest(pin) + saving,
                       .longest_trip = quickest(pin) + saving,
                       .is_prompt = is_prompt,
-                      .rate = std::max(2 * load_of(pin.guard).peak(), policy_.least_rate)},
+                      .rate = rate},
       std::bind_front(&Failover::end_trial, this, pin));
+  return true;
+}
+
+// Whether the load is near what would keep this node from leaving that guard, were it late.
+bool Failover::lacks_room(const NodeId& guard) const {
+  const Links::Load load = context_.links.load(guard);
+  return !load_.has_room(guard, kProofAhead * load.peak) ||
+         (policy_.dials && load.backlog > kBacklogOfVisit);
+}
+
+// On a trunk of its own, so that the guard's other echoes do not wait behind the bursts.
+void Failover::prove_room(const PinHop& guard) {
+  History& history = histories_[guard];
+  if (history.proof || now() < history.next_proof || !lacks_room(guard.guard)) return;
+  const double load = context_.links.load(guard.guard).peak;
+  const RelayInfo* relay = choice_.find(guard.guard);
+  if (relay == nullptr || load >= most_load(guard) || load_.longest_queue() > 0s ||
+      health_.verdict(guard) != PinHealth::Verdict::kPrompt || is_excused(guard)) {
+    return;
+  }
+  const auto trunk = [this, relay = *relay] {
+    return std::make_shared<Trunk>(context_, TrunkPath(), relay);
+  };
+  history.proof = std::make_unique<PinTrial>(
+      context_,
+      PinTrial::Terms{.guard = peer_of(*relay),
+                      .trunk = trunk,
+                      .longest_trip = excused(guard, quickest(guard)) + policy_.limit,
+                      .rate = kProofTimesLoad * load},
+      [this, &history](bool passed) {
+        history.proof.reset();
+        if (passed) return void(history.short_proofs = 0);
+        history.next_proof = now() + doubled(kTrialGap, history.short_proofs++, policy_.hold);
+      });
 }
 
 // A vanguard's is the trial's own, since a client shares none.

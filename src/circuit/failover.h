@@ -9,9 +9,9 @@ namespace lh {
 // Follows the echoes of one colour's pins for PinHealth, and has a late pin passed over.
 //
 // The far side chooses an origin's load, and must not be able to move it. So a late pin is left
-// only while this node's load is as usual and under a quarter of the pin's weight, and once another
-// has been prompt and carried twice that load. Whatever the far side's load fills, be it the pin or
-// this node's line, fails one of those tests.
+// only while this node's load is as usual, under half of what the guard has been seen to carry and
+// a quarter of the pin's weight, and once another has been prompt and carried twice that load.
+// Whatever the far side's load fills, be it the pin or this node's line, fails one of those tests.
 class Failover {
  public:
   struct Policy {
@@ -32,8 +32,8 @@ class Failover {
   static Policy for_client();
   static Policy for_host();
 
-  Failover(CircuitContext& context, SharedTrunks& trunks, PinHealth& health, PinChoice& choice,
-           const RosterView& roster, const Policy& policy);
+  Failover(CircuitContext& context, SharedTrunks& trunks, PinHealth& health, PinLoad& load,
+           PinChoice& choice, const RosterView& roster, const Policy& policy);
 
   // Sends an echo, unless that pin has just been timed.
   void sample(Trunk& trunk);
@@ -46,9 +46,12 @@ class Failover {
   struct Suspect {
     explicit Suspect(Scheduler& scheduler) : timer(scheduler) {}
     std::shared_ptr<Trunk> trunk;
-    // When it became one, and how many cells its guard's link had carried by then.
+    // When it became one, and how many cells its guard's link had received by then.
     Time since;
     std::uint64_t cells_before = 0;
+    // Since then: the longest backlog that an echo left behind, and the most that one was late.
+    Duration backlog{};
+    Duration worst{};
     Time late_since = Time::max();
     std::unique_ptr<PinTrial> trial;
     Timer timer;
@@ -56,20 +59,27 @@ class Failover {
   struct History {
     Time asked = Time::min();
     Time next_trial = Time::min();
+    // Of a guard: the test of its room, and how many in a row have fallen short.
+    std::unique_ptr<PinTrial> proof;
+    int short_proofs = 0;
+    Time next_proof = Time::min();
   };
 
   Time now() const { return context_.loop.now(); }
   Duration quickest(const PinHop& pin) const;
   Duration grace(const PinHop& pin) const;
-  PinLoad& load_of(const NodeId& guard);
+  double most_load(const PinHop& pin) const;
   void asked(Trunk& trunk, Duration own_delay);
   void answered(Trunk& trunk, Duration taken);
   void review_after(const PinHop& pin, Duration wait);
   void review(PinHop pin);
   bool awaits_guard(const PinHop& pin) const;
   bool is_excused(const PinHop& pin) const;
-  bool may_be_own_doing(const PinHop& pin, const RelayInfo& other);
-  void begin_trial(const PinHop& pin, const RelayInfo& other);
+  std::uint64_t cells_since_late(const PinHop& pin) const;
+  bool may_dial(const NodeId& late_guard) const;
+  bool begin_trial(const PinHop& pin, const RelayInfo& other);
+  bool lacks_room(const NodeId& guard) const;
+  void prove_room(const PinHop& guard);
   std::shared_ptr<Trunk> trunk_to(const PinHop& pin);
   void end_trial(PinHop pin, bool passed);
   void dismiss(const PinHop& pin);
@@ -77,12 +87,12 @@ class Failover {
   CircuitContext& context_;
   SharedTrunks& trunks_;
   PinHealth& health_;
+  PinLoad& load_;
   PinChoice& choice_;
   const RosterView& roster_;
   const Policy policy_;
   std::map<PinHop, History> histories_;
   std::map<PinHop, Suspect> suspects_;
-  std::map<NodeId, PinLoad> loads_;
   // A vanguard's, which is sampled if the guard's echo is prompt.
   std::weak_ptr<Trunk> next_sample_;
   Lifetime lifetime_;

@@ -17,6 +17,8 @@ class OfferedRelays {
   // A circuit to one has closed. If the vanguard could not reach it, another may take its place:
   // the service has no say in that, unless the relay is its own already.
   void strike_if_unreached(const Circuit& circuit);
+  // The same if the vanguard says that it is late.
+  void strike(const NodeId& relay) { std::erase(relays_, relay); }
 
  private:
   Purpose purpose_;

@@ -23,6 +23,7 @@ constexpr double kBusyRate = 0.2;
 // Behind a queue every step is overdue, and a ping for each would soon have load move the guard.
 constexpr Duration kQuietBehindQueue = 3s;
 constexpr Duration kTick = 5s;
+constexpr double kRoundTripsToLastHop = 4;
 constexpr Duration kClientIdleAfter = 15min;
 // A tick that comes this late means that the machine slept.
 constexpr Duration kSleep = 30s;
@@ -98,16 +99,15 @@ Origin::Origin(Loop& loop, Options options)
     CircuitContext& context = of_colour(contexts_, colour);
     context.yields = !host;
     context.pace.in_crowd = [this] { return in_crowd(); };
-    failovers_.emplace_back(context, of_colour(trunks_, colour), health_, choice_, roster_,
-                            policy_);
+    context.hedger.is_held = [=, this] { return choice_.none_answers(colour) || strained(colour); };
+    context.hedger.pause = [=, this] { return patience(colour, kRoundTripsToLastHop); };
+    context.has_left = [this](const NodeId& guard) { return choice_.stood_in_for(guard); };
+    failovers_.emplace_back(context, of_colour(trunks_, colour), health_, guards_.load(), choice_,
+                            roster_, policy_);
     context.solvers = std::bind_front(&Origin::pass_solvers, this, colour);
     context.entrance = choice_.uses_bridges() ? 1 : 0;
-    context.on_terms = [this, colour] { of_colour(stems_, colour).resume(); };
-    context.on_guard_suspected = [this, &context, colour, host](const NodeId& guard) {
-      const auto trunk = host ? of_colour(trunks_, colour).find(guard) : nullptr;
-      // If other cells still come, the answer is in a queue.
-      if (trunk && links_.quiet_for(guard) < StallCheck::kLate / 2)
-        guards_.stalls().note_round_trip(guard, trunk->owed_for());
+    context.on_terms = std::bind_front(&Origin::follow_terms, this, colour);
+    context.on_guard_suspected = [this, &context](const NodeId& guard) {
       const Duration quiet = links_.quiet_for(guard).value_or(Duration::max());
       if (context.pace.lag() == 0s || quiet >= kQuietBehindQueue) guards_.check(guard);
     };
@@ -118,10 +118,8 @@ Origin::Origin(Loop& loop, Options options)
     context.has_listed_keys = [this, colour] { return feeds_.has_heard(colour); };
     context.is_steady = [this] { return roster_.has_started(Capability::kSteady); };
     context.on_guard_rejected = std::bind_front(&VanguardWatch::ask_all, &watch);
-    watch.on_changed = review_soon;
     if (host) watch.keep_heartbeat();
-    context.on_guard_timed = [this, colour, host](const NodeId& guard, Duration elapsed) {
-      if (host) guards_.stalls().note_round_trip(guard, elapsed);
+    context.on_guard_timed = [this, colour, host](const NodeId& /*guard*/, Duration elapsed) {
       // After its own outage, a client's roster may be too old to wait out a pause of minutes.
       if (!host) feeds_.end_pause(colour);
       on_guard_timed(colour, elapsed);
@@ -132,14 +130,14 @@ Origin::Origin(Loop& loop, Options options)
     context.on_middle_timed = [this, colour](Duration taken) { on_middle_timed(colour, taken); };
   }
   choice_.on_changed = review_soon;
-  guards_.on_changed = review_soon;
+  health_.on_changed = review_soon;
   guards_.on_returned = [this](const NodeId& guard) {
     if (const RelayInfo* relay = choice_.find(guard))
       of_colour(failovers_, relay->colour).note_return(guard);
   };
   feeds_.on_answer = [this, host] {
     for (const Colour colour : kColours) {
-      if (host) expect_guards(colour);
+      if (host) await_heartbeat(colour);
     }
     check_ready();
   };
@@ -147,7 +145,7 @@ Origin::Origin(Loop& loop, Options options)
     review();
     guards_.watch_marked();
   });
-  began_resting_ = has_pins_ && guards_.rest_at_start();
+  began_resting_ = has_pins_ && has_route_to_guards() && guards_.rest_at_start();
   review_soon();
   tick_.start(kTick, [this] { tick(); });
 }
@@ -183,7 +181,20 @@ bool Origin::defers_stems(Colour colour) const {
   // It has no service of that colour.
   if (options_.kind == Kind::kHost) return !of_colour(vanguards_, colour).has_heartbeat();
   // In a crowd's start, stems that nobody has asked for would take the room that hosts need.
-  return began_resting_;
+  return began_resting_ || of_colour(lost_draw_, colour);
+}
+
+// The lottery is a guard's only way to shed work that has paid, so a client's first stem takes
+// part.
+void Origin::follow_terms(Colour colour) {
+  StemPool& pool = of_colour(stems_, colour);
+  const auto trunk = trunk_in_use(colour);
+  const bool draws = options_.kind == Kind::kClient && !of_colour(used_, colour) && !pool.works() &&
+                     trunk && trunk->terms().least_luck > 0;
+  if (!draws || random_.below(wire::kLucks) >= trunk->terms().least_luck) return pool.resume();
+  of_colour(lost_draw_, colour) = true;
+  pool.review(true);
+  loop_.defer(lifetime_.guard([this] { check_ready(); }));
 }
 
 // A host must be ready for visitors who cannot tell it that they are waiting.
@@ -193,10 +204,13 @@ Duration Origin::spread() const {
 
 // A host's stock is for visits that have been admitted.
 bool Origin::holds_stock(Colour colour) const {
-  const RelayInfo* guard = choice_.current(colour);
-  if (options_.kind == Kind::kHost || guard == nullptr) return false;
-  const auto trunk = of_colour(trunks_, colour).find(guard->id);
+  const auto trunk = options_.kind == Kind::kClient ? trunk_in_use(colour) : nullptr;
   return trunk && (trunk->holds_forks() || trunk->rations());
+}
+
+std::shared_ptr<Trunk> Origin::trunk_in_use(Colour colour) const {
+  const RelayInfo* guard = choice_.current(colour);
+  return guard != nullptr ? of_colour(trunks_, colour).find(guard->id) : nullptr;
 }
 
 std::shared_ptr<Trunk> Origin::guard_trunk(Colour colour) {
@@ -205,7 +219,7 @@ std::shared_ptr<Trunk> Origin::guard_trunk(Colour colour) {
   return of_colour(trunks_, colour).through({choice_.current(colour)}).front();
 }
 
-Stem Origin::build(Colour colour) {
+Stem Origin::build(Colour colour, const NodeId& unwanted_vanguard) {
   const RelayInfo* guard = choice_.draw(colour);
   if (guard == nullptr || roster_.too_new()) return {};
   CircuitContext& context = of_colour(contexts_, colour);
@@ -215,7 +229,7 @@ Stem Origin::build(Colour colour) {
                           .random = random_,
                           .is_avoided =
                               [&](const NodeId& id) {
-                                return choice_.avoids({guard->id, id});
+                                return id == unwanted_vanguard || choice_.avoids({guard->id, id});
                               },
                           .delay =
                               [&](const NodeId& id) {
@@ -271,16 +285,31 @@ bool Origin::is_unused() const {
   });
 }
 
-// A host that has no pulse pings a guard from which not even the roster has come.
-void Origin::expect_guards(Colour colour) {
+bool Origin::is_busy(Colour colour) const {
+  return of_colour(heartbeats_, colour).stems_taken.per_second(loop_.now()) >= kBusyRate;
+}
+
+// A busy host pings a guard as soon as that is quiet, and one that has no pulse pings a guard from
+// which not even the roster has come.
+void Origin::await_heartbeat(Colour colour) {
+  Timer& timer = of_colour(heartbeats_, colour).timer;
+  const auto ping_after = [&](Duration wait, Duration quiet, bool despite_pulse) {
+    timer.start(wait, [=, this] {
+      if (despite_pulse || !of_colour(vanguards_, colour).has_heartbeat())
+        check_quiet_guards(colour, quiet);
+      await_heartbeat(colour);
+    });
+  };
+  if (is_busy(colour)) {
+    if (timer.running() && timer.deadline() <= loop_.now() + kBusyHeartbeat * 5 / 4) return;
+    const Duration wait = random_.between(kBusyHeartbeat * 3 / 4, kBusyHeartbeat * 5 / 4);
+    return ping_after(wait, kBusyHeartbeat / 2, true);
+  }
   const Duration limit = roster_silence(*roster_.current());
   Duration quiet{};
   for (const NodeId& guard : watched_guards(colour))
     quiet = std::max(quiet, links_.quiet_for(guard).value_or(limit));
-  of_colour(heartbeats_, colour).silence.start(quiet < limit ? limit - quiet : kTick, [=, this] {
-    if (!of_colour(vanguards_, colour).has_heartbeat()) check_quiet_guards(colour, limit - 1ms);
-    expect_guards(colour);
-  });
+  ping_after(quiet < limit ? limit - quiet : kTick, limit - 1ms, false);
 }
 
 void Origin::note_links_cut() {
@@ -295,16 +324,6 @@ void Origin::reconnect() {
   for (StemPool& pool : stems_) pool.review(true);
   feeds_.refresh();
   for (const Colour colour : kColours) check_quiet_guards(colour, 0s);
-}
-
-void Origin::beat(Colour colour) {
-  Heartbeat& heartbeat = of_colour(heartbeats_, colour);
-  if (heartbeat.timer.running() || heartbeat.stems_taken.per_second(loop_.now()) < kBusyRate)
-    return;
-  heartbeat.timer.start(random_.between(kBusyHeartbeat * 3 / 4, kBusyHeartbeat * 5 / 4), [=, this] {
-    beat(colour);
-    check_quiet_guards(colour, kBusyHeartbeat / 2);
-  });
 }
 
 std::set<NodeId> Origin::watched_guards(Colour colour) const {
@@ -346,15 +365,28 @@ void Origin::check_ready() {
 
 bool Origin::is_asleep() const { return options_.route != nullptr && !options_.route->is_on(); }
 
-Stem Origin::stem(Colour colour, const NodeId& unwanted_end, const NodeId& unwanted_vanguard) {
+void Origin::note_need(Colour colour) {
   last_stem_ = loop_.now();
   of_colour(heartbeats_, colour).stems_taken.count(loop_.now());
-  if (options_.kind == Kind::kHost) beat(colour);
+  if (options_.kind == Kind::kHost && is_busy(colour)) await_heartbeat(colour);
   guards_.hurry(colour);
   if (!std::exchange(of_colour(used_, colour), true)) keep_trunks(colour);
+}
+
+Stem Origin::stem(Colour colour, const NodeId& unwanted_end, const NodeId& unwanted_vanguard) {
+  note_need(colour);
   StemPool& pool = of_colour(stems_, colour);
   pool.avoid_once(unwanted_vanguard);
-  Stem taken = pool.take(unwanted_end);
+  return hand_out(colour, pool.take(unwanted_end));
+}
+
+Stem Origin::stem_around(Colour colour, const NodeId& unwanted_end, const NodeId& vanguard) {
+  note_need(colour);
+  Stem taken = of_colour(stems_, colour).take_from_stock(unwanted_end, vanguard);
+  return hand_out(colour, taken.circuit ? std::move(taken) : build(colour, vanguard));
+}
+
+Stem Origin::hand_out(Colour colour, Stem taken) {
   if (!taken.circuit) return {no_circuit(colour)};
   taken.circuit->follow_guard();
   // A client's visit has an echo to its guard already.
@@ -403,6 +435,20 @@ std::unique_ptr<Circuit> Origin::connect(Colour colour, const NodeId& last, wire
   return circuit;
 }
 
+void Origin::when_pins_answer(Colour colour, const std::vector<NodeId>& path, Task prompt) {
+  // All but the middle and the last hop.
+  const auto trunk = of_colour(trunks_, colour).find(std::vector(path.begin(), path.end() - 2));
+  if (!trunk || !trunk->ready() || strained(colour)) return;
+  // What is usual would rise with any load, so it goes by the quickest answer.
+  CircuitContext& context = of_colour(contexts_, colour);
+  const Duration quickest =
+      std::min(context.vanguards[{path[0], path[1]}].least(), context.pace.patience(2));
+  const Duration limit = quickest * static_cast<int>(trunk->path().size()) / 2 + policy_.limit;
+  trunk->time_burst(1, [limit, prompt = std::move(prompt)](Duration taken) {
+    if (taken <= limit) prompt();
+  });
+}
+
 bool Origin::strained(Colour colour) const {
   return std::ranges::any_of(choice_.in_use(colour), [&](const RelayInfo* guard) {
     return guard != nullptr && of_colour(contexts_, colour).strain.behind(guard->id, loop_.now());
@@ -410,15 +456,17 @@ bool Origin::strained(Colour colour) const {
 }
 
 bool Origin::overloaded(Colour colour) const {
-  const RelayInfo* guard = choice_.current(colour);
-  const auto trunk = guard != nullptr ? of_colour(trunks_, colour).find(guard->id) : nullptr;
+  const auto trunk = trunk_in_use(colour);
   return of_colour(stems_, colour).is_short() ||
          (options_.kind == Kind::kClient && trunk && trunk->holds_back());
 }
 
-bool Origin::may_hedge(Colour colour) {
-  return !choice_.none_answers(colour) && !strained(colour) &&
-         of_colour(contexts_, colour).hedges.spend(loop_.now());
+OwnPath Origin::own_path(Colour colour) const {
+  if (overloaded(colour) || of_colour(contexts_, colour).pace.has_long_queue())
+    return OwnPath::kCongested;
+  const auto trunk = trunk_in_use(colour);
+  const bool is_stalled = trunk && trunk->owed_for() >= kQuietBehindQueue;
+  return is_stalled || choice_.none_answers(colour) ? OwnPath::kCutOff : OwnPath::kSound;
 }
 
 std::unique_ptr<Courier> Origin::courier(Colour colour, StemSource stems) {

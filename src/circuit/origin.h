@@ -6,6 +6,7 @@
 #include "base/json.h"
 #include "circuit/courier.h"
 #include "circuit/failover.h"
+#include "circuit/own_path.h"
 #include "circuit/stem_pool.h"
 #include "circuit/vanguard_watch.h"
 #include "guard/guard_feeds.h"
@@ -97,7 +98,7 @@ class Origin {
   std::optional<std::string> trouble() const;
   bool is_asleep() const;
   // It is a client that has restarted, and dials nobody until it is used or its rest ends. It has
-  // guards and a young roster, so like any idle client it counts as ready.
+  // guards, a route to them and a young roster, so it counts as ready until a dial has failed.
   bool is_resting() const;
   // A sentence that says to upgrade, if this release is too old for the network.
   std::optional<std::string> too_old() const;
@@ -123,6 +124,8 @@ class Origin {
   // A circuit that lacks only its last hop, and may still be under construction. If the stock has a
   // choice, it has neither that end nor that vanguard. One with no path just closes.
   Stem stem(Colour colour, const NodeId& unwanted_end = {}, const NodeId& unwanted_vanguard = {});
+  // The same, but it starts one if all in stock have that vanguard.
+  Stem stem_around(Colour colour, const NodeId& unwanted_end, const NodeId& vanguard);
   // For a client: another circuit through the vanguard of a stem's trunk, to a relay that is drawn
   // unless it is given. Null if the trunk is no longer of use.
   std::unique_ptr<Circuit> fork(Colour colour, const std::shared_ptr<Trunk>& trunk,
@@ -156,6 +159,9 @@ class Origin {
   bool in_crowd() const { return spread() >= kCrowdedSpread; }
   // With the guard that is in use. It is started if need be, and null while no guard answers.
   std::shared_ptr<Trunk> guard_trunk(Colour colour);
+  // For a host: sends an echo to the last pin of a path that it has built, and calls back only if
+  // that comes in the usual time.
+  void when_pins_answer(Colour colour, const std::vector<NodeId>& path, Task prompt);
   // See Strain.
   bool strained(Colour colour) const;
   bool has_backlog(Colour colour) const {
@@ -163,15 +169,11 @@ class Origin {
     return guard != nullptr &&
            of_colour(contexts_, colour).strain.has_backlog(guard->id, loop_.now());
   }
-  // Whether a hedge may start now. Hedges are capped, and back off under overload.
-  [[nodiscard]] bool may_hedge(Colour colour);
-  // Whether a host may take a stem for a point or a directory now. A client always may.
-  [[nodiscard]] bool can_spare_stem(Colour colour) {
-    return options_.kind == Kind::kClient || of_colour(stems_, colour).can_spare();
-  }
+  Hedger& hedger(Colour colour) { return of_colour(contexts_, colour).hedger; }
   // Whether relays have just refused its stems, and it has not yet made up for them, or its guard
   // is turning visits away.
   bool overloaded(Colour colour) const;
+  OwnPath own_path(Colour colour) const;
 
   std::uint64_t stems_started() const { return stems_started_; }
   // Stems that are ready now.
@@ -185,12 +187,17 @@ class Origin {
     return colour == Colour::kAmber ? pair.front() : pair.back();
   }
   void add_pool(Colour colour, std::size_t least);
+  bool has_route_to_guards() const;
   bool is_offline(Colour colour) const;
   bool defers_stems(Colour colour) const;
+  void follow_terms(Colour colour);
   Duration spread() const;
   Workers& pass_solvers(Colour colour);
   bool holds_stock(Colour colour) const;
-  Stem build(Colour colour);
+  std::shared_ptr<Trunk> trunk_in_use(Colour colour) const;
+  Stem build(Colour colour, const NodeId& unwanted_vanguard = {});
+  void note_need(Colour colour);
+  Stem hand_out(Colour colour, Stem taken);
   bool are_pins_sound(Colour colour, const std::vector<NodeId>& path) const;
   bool is_sound(Colour colour, const Circuit& circuit) const;
   Pins::Needs needs() const;
@@ -205,9 +212,9 @@ class Origin {
   void update_pins();
   void tick();
   bool is_unused() const;
-  void expect_guards(Colour colour);
   void reconnect();
-  void beat(Colour colour);
+  bool is_busy(Colour colour) const;
+  void await_heartbeat(Colour colour);
   std::set<NodeId> watched_guards(Colour colour) const;
   void check_quiet_guards(Colour colour, Duration quiet);
   void check_ready();
@@ -254,15 +261,15 @@ class Origin {
   std::array<bool, 2> colours_ready_{};
   // Whether a stem has been taken since the start.
   std::array<bool, 2> used_{};
+  // Whether its first stem has lost the guard's lottery, and so waits for a visit.
+  std::array<bool, 2> lost_draw_{};
   std::uint64_t stems_started_ = 0;
   // A host's, for each colour: the other colour's guard must not learn when there are visitors.
   struct Heartbeat {
     Timer timer;
-    Timer silence;
     Rate stems_taken{30s};
   };
-  std::array<Heartbeat, 2> heartbeats_{
-      {{Timer(loop_), Timer(loop_)}, {Timer(loop_), Timer(loop_)}}};
+  std::array<Heartbeat, 2> heartbeats_{{{Timer(loop_)}, {Timer(loop_)}}};
   Time last_stem_ = loop_.now();
   std::optional<Scheduler::Idle> idle_;
   Time last_tick_ = loop_.now();

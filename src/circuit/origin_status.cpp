@@ -9,8 +9,15 @@
 namespace lh {
 
 bool Origin::is_resting() const {
-  const auto rests = [this](Colour colour) { return guards_.resting_until(colour) > loop_.now(); };
-  return began_resting_ && !feeds_.has_heard() && std::ranges::all_of(kColours, rests);
+  return began_resting_ && !feeds_.has_heard() && !feeds_.is_failing() && has_route_to_guards();
+}
+
+bool Origin::has_route_to_guards() const {
+  return std::ranges::all_of(kColours, [this](Colour colour) {
+    const RelayInfo* guard = choice_.current(colour);
+    return guard != nullptr &&
+           std::ranges::any_of(guard->addresses, std::bind_front(&Loop::has_route, &loop_));
+  });
 }
 
 std::optional<std::string> Origin::trouble() const {
@@ -63,7 +70,7 @@ Json Origin::status() const {
               {"link_round_trip_s", in_seconds(amber.pace.usual(4) + blue.pace.usual(4)) / 8},
               {"circuits", links_.channel_count()},
               {"stems", {{"started", stems_started_}}},
-              {"hedges", amber.hedges.spent() + blue.hedges.spent()}};
+              {"hedges", amber.hedger.spent() + blue.hedger.spent()}};
   if (is_resting()) status["resting"] = true;
   if (const auto notice = roster_.upgrade_notice()) status["upgrade"] = *notice;
   for (const Colour colour : kColours) {

@@ -15,8 +15,8 @@ constexpr Duration kJitter = 60ms;
 // On each link. Guards let such a queue stand, and hedges at a shorter one would fill the network.
 constexpr Duration kQueueInCrowd = 80ms;
 constexpr Duration kMostLag = 2s;
-constexpr double kHedgesPerSecond = 8;
-constexpr Duration kPauseAfterRegret = 2s;
+// Over three links. A transfer keeps a modem's queue at half of this, while visits go well.
+constexpr Duration kLongQueue = 800ms;
 constexpr double kPeakSeconds = 20;
 
 }  // namespace
@@ -44,6 +44,15 @@ void Pace::note_first_hop(Duration excess) {
   lag_until_ = clock_.now() + kLagLasts;
 }
 
+void Pace::note_stem(Duration excess) {
+  const bool twice = std::min(std::exchange(last_stem_excess_, excess), excess) >= kLongQueue;
+  long_queue_until_ = clock_.now() + (twice ? kLagLasts : 0s);
+}
+
+bool Pace::has_long_queue() const {
+  return clock_.now() < long_queue_until_ || lag() >= 2 * kLongQueue;
+}
+
 Duration Pace::usual(double round_trips) const {
   return own_.mean + scaled(others_.mean, std::max(round_trips - 1, 0.0));
 }
@@ -57,21 +66,6 @@ Duration Pace::calm_patience(double round_trips) const {
   const Duration spread =
       own_.deviation + scaled(others_.deviation, std::sqrt(std::max(round_trips - 1, 0.0)));
   return std::min(scaled(usual(round_trips), 1.15) + 4 * spread + kSlack, kMostPatience);
-}
-
-void HedgeBudget::add(double hedges) { saved_ = std::min(saved_ + hedges, kMost); }
-
-void HedgeBudget::regret(Time now) {
-  saved_ /= 2;
-  counted_ = now + kPauseAfterRegret;
-}
-
-bool HedgeBudget::spend(Time now) {
-  if (now > counted_) add(kHedgesPerSecond * in_seconds(now - std::exchange(counted_, now)));
-  if (saved_ < 1) return false;
-  --saved_;
-  ++spent_;
-  return true;
 }
 
 void Demand::record(Time now, Duration to_build) {

@@ -24,6 +24,8 @@ class Pace {
   void record(std::size_t position, Duration taken);
   // The guard has answered or refused a first hop, that much later than its link's quickest pong.
   void note_first_hop(Duration excess);
+  // A third hop has answered, that much later than three such pongs.
+  void note_stem(Duration excess);
 
   // The usual time for a step of that many link round trips, and a time that it seldom exceeds.
   Duration usual(double round_trips) const;
@@ -37,6 +39,8 @@ class Pace {
   // How long the newest first hop queued, if it is recent and that was more than jitter. Every link
   // of a congested network is that late, and the means take too many handshakes to learn it.
   Duration lag() const { return lag_ > 0s && clock_.now() < lag_until_ ? lag_ : 0s; }
+  // Whether its guard or its newest stems are later than distance or one lost packet explains.
+  bool has_long_queue() const;
   // After a refusal. In a congested network refusals cost nearly as much as handshakes.
   Duration extra_pause() const { return std::min<Duration>(16 * lag(), 8s); }
 
@@ -52,24 +56,8 @@ class Pace {
   Estimate others_;
   Duration lag_{};
   Time lag_until_;
-};
-
-// Limits hedges to a share of the work that is asked for, so that they cannot feed an overload.
-class HedgeBudget {
- public:
-  void earn() { add(0.25); }
-  // An overdue handshake has been answered, so the network is slow, and hedges only add to that.
-  void regret(Time now);
-  [[nodiscard]] bool spend(Time now);
-  std::uint64_t spent() const { return spent_; }
-
- private:
-  static constexpr double kMost = 48;
-  void add(double hedges);
-  double saved_ = kMost;
-  // Time earns nothing before this.
-  Time counted_;
-  std::uint64_t spent_ = 0;
+  Duration last_stem_excess_{};
+  Time long_queue_until_;
 };
 
 // How many ready circuits recent demand calls for.

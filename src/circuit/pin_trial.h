@@ -4,8 +4,8 @@
 
 namespace lh {
 
-// Tests a pin before it takes over from a late one: it must answer promptly, and then return echoes
-// at a given rate. That also shows that this node's own line has room for that rate.
+// Tests what a pin can carry: it must answer promptly, and then returns bursts of echoes up to a
+// given rate. That also shows room on this node's own line, which the guard's link remembers.
 class PinTrial {
  public:
   struct Terms {
@@ -13,28 +13,36 @@ class PinTrial {
     Peer guard;
     // Called once there is a link.
     std::function<std::shared_ptr<Trunk>()> trunk;
+    Duration longest_dial{};
     // No round trip may take longer, and a lone echo must also pass this test.
     Duration longest_trip{};
-    std::function<bool(Duration)> is_prompt;
+    std::function<bool(Duration)> is_prompt = [](Duration /*taken*/) { return true; };
     // In cells a second.
     double rate = 0;
   };
 
   // `done` runs once, in a task of its own, and may destroy this.
   PinTrial(CircuitContext& context, Terms terms, std::function<void(bool passed)> done);
+  PinTrial(const PinTrial&) = delete;
+  PinTrial& operator=(const PinTrial&) = delete;
+  // It gives up a dial that is still under way.
+  ~PinTrial();
 
  private:
   void await_trunk();
+  Duration longest_burst() const;
   void send(int echoes);
   void hear(int echoes, Duration taken);
-  void finish_after(Duration wait, bool passed);
+  void finish_after(Duration wait, bool passed = false);
 
+  Links& links_;
   Timer timer_;
   const Terms terms_;
   const std::function<void(bool)> done_;
+  bool dialling_ = false;
   std::shared_ptr<Trunk> trunk_;
-  // How long a burst may take.
-  Duration window_{};
+  // Of a lone echo.
+  Duration round_trip_{};
   Lifetime lifetime_;
 };
 

@@ -7,7 +7,6 @@ namespace lh {
 namespace {
 
 constexpr Duration kAnswerLimit = 10s;
-constexpr Duration kStemPoll = 1500ms;
 constexpr Duration kInsistAfter = 2s;
 // A late answer is likelier in the queue of a full seat than lost, and a hedge would join it there.
 constexpr int kRelaxedPatiences = 5;
@@ -22,8 +21,14 @@ StemCourier::StemCourier(Origin& origin, Colour colour, Origin::StemSource stems
       colour_(colour),
       stems_(std::move(stems)),
       passenger_(std::move(passenger)),
-      hedge_(origin.loop()),
-      await_stem_(origin.loop()),
+      step_(origin.hedger(colour), {.can_hedge = [this] { return can_hedge(); },
+                                    .hedge = [this] { hedge(); },
+                                    .suspect = [this] { return suspect(); },
+                                    .insists =
+                                        [this] {
+                                          return insists_ && !routes_.front().stem->built() &&
+                                                 has_had_route_for(kInsistAfter);
+                                        }}),
       release_(origin.loop()) {}
 
 bool StemCourier::Route::may_end_at_seat() const {
@@ -55,7 +60,7 @@ void StemCourier::put(const NodeId& directory, Bytes request, Answered done, boo
   question.limit.start(kAnswerLimit, [this, id] { pass_limit(id); });
 
   // The message that it would have joined has left, so it waits for an answer or a hedge.
-  if (in_reserve && hedge_.running() && !routes_.empty() && routes_.front().tags_used > 0 &&
+  if (in_reserve && step_.is_expected() && !routes_.empty() && routes_.front().tags_used > 0 &&
       routes_.front().beginning == 0) {
     for (Route& route : routes_) route.held_back.push_back(id);
     return;
@@ -66,7 +71,7 @@ void StemCourier::put(const NodeId& directory, Bytes request, Answered done, boo
   }
   Route& route = routes_.front();
   if (route.stem->built()) send(route, id);
-  if (!hedge_.running() || in_reserve) await_answer(route);
+  if (!step_.is_expected() || in_reserve) await_answer(route);
 }
 
 // A stem's last relay would have said if the directory were silent, so the stem itself is, unless
@@ -88,19 +93,10 @@ void StemCourier::await_answer(const Route& route) {
       std::ranges::any_of(questions_, [](const auto& asked) { return asked.second.in_reserve; });
   const Duration more = origin_.patience(colour_, 5) - origin_.patience(colour_, 4);
   const Duration patience = route.stem->patience(1) + (reserves ? more : 0s);
-  hedge_.start(patience, [this, patience] {
-    relaxed_ ? hedge_.start((kRelaxedPatiences - 1) * patience, [this] { hedge(); }) : hedge();
-  });
+  step_.expect(relaxed_ ? kRelaxedPatiences * patience : patience);
 }
 
 void StemCourier::add_route(bool sparing) {
-  // Joins must not keep a service from publishing what its visitors are waiting for.
-  if (relaxed_ && !origin_.can_spare_stem(colour_)) {
-    return await_stem_.start(origin_.random().between(kStemPoll / 3, kStemPoll), [this] {
-      if (!questions_.empty()) add_route();
-    });
-  }
-  await_stem_.stop();
   ++routes_tried_;
   if (std::ssize(routes_) == kMostRoutes) routes_.pop_back();
   const bool has_end = !routes_.empty() && routes_.front().stem->built();
@@ -120,6 +116,9 @@ void StemCourier::add_route(bool sparing) {
   route->stem->on_reply = send_all;
   route->stem->on_message = [this, route](ByteSpan message) { receive(route, message); };
   route->stem->on_closed = [this, route] { lose(route); };
+  route->stem->on_late = [this, route](std::size_t /*position*/) {
+    if (route == routes_.begin() && !relaxed_) step_.hedge_now();
+  };
   await_answer(*route);
   if (route->stem->built()) send_all({});
 }
@@ -140,12 +139,12 @@ void StemCourier::send(Route& route, std::uint64_t question) {
   const auto tag = static_cast<std::uint8_t>(route.tags_used++);
   const bool rides = passenger_ && !passenger_->sealed.empty() && !asked.in_reserve &&
                      asked.directory == passenger_->seat && asked.request == passenger_->question;
-  auto request = std::make_unique<wire::HopRequest>();
-  request->position = static_cast<std::uint8_t>(route.stem->path().size());
-  request->role = wire::ToDirectory{asked.request};
+  wire::HopRole role = wire::ToDirectory{asked.request};
   if (rides)
-    request->role = wire::ToIntroPoint{
+    role = wire::ToIntroPoint{
         wire::encode<wire::IntroRequest>(wire::Ride{asked.request, passenger_->sealed})};
+  auto request = std::make_unique<wire::HopRequest>(
+      route.stem->request_for(route.stem->path().size(), std::move(role)));
   route.errands.emplace(
       tag, Errand{question, std::nullopt, rides ? std::exchange(passenger_, nullptr) : nullptr});
   ++route.beginning;
@@ -190,7 +189,7 @@ void StemCourier::take_answer(Routes::iterator route, wire::Extended answer) {
   // This stem works, so whatever is still unanswered is the directory's doing.
   routes_.splice(routes_.begin(), routes_, route);
   routes_tried_ = 0;
-  hedge_.stop();
+  step_.stop();
   // Not at once, since this answer may end the lookup.
   if (!route->held_back.empty()) release_.start(0s, [this] { send_held_back(); });
   if (!answer.reply) {
@@ -244,6 +243,7 @@ void StemCourier::alight(Routes::iterator route, const Errand& errand, ByteSpan 
     circuit->on_reply = nullptr;
     circuit->on_message = nullptr;
     circuit->on_closed = nullptr;
+    circuit->on_late = nullptr;
     if (both) {
       circuit->keep_errand(errand.passenger->seat, std::move(finished->transport.ciphers));
       const auto alive = lifetime_.watch();
@@ -269,15 +269,18 @@ void StemCourier::lose(Routes::iterator route) {
   for (const auto& [id, question] : questions_) give_up_soon(id);
 }
 
+bool StemCourier::can_hedge() const {
+  return !questions_.empty() && !routes_.empty() && routes_tried_ < kMostRoutes;
+}
+
+bool StemCourier::suspect() {
+  if (can_hedge()) routes_.front().stem->suspect();
+  return can_hedge();
+}
+
+// Questions that have left are likelier in a queue than lost, so the first hedge repeats few.
 void StemCourier::hedge() {
-  if (questions_.empty() || routes_.empty() || routes_tried_ >= kMostRoutes) return;
-  routes_.front().stem->suspect();
-  // Questions that have left are likelier in a queue than lost, so the first hedge repeats few.
-  const bool sparing = routes_tried_ == 1 && routes_.front().tags_used > 0 && !passenger_;
-  if (origin_.may_hedge(colour_)) return add_route(sparing);
-  if (insists_ && !routes_.front().stem->built() && has_had_route_for(kInsistAfter))
-    return add_route();
-  hedge_.start(origin_.patience(colour_, 4), [this] { hedge(); });
+  add_route(routes_tried_ == 1 && routes_.front().tags_used > 0 && !passenger_);
 }
 
 void StemCourier::finish(std::uint64_t question, std::optional<Bytes> answer) {

@@ -73,7 +73,9 @@ class StemCourier final : public Courier {
   void alight(Routes::iterator route, const Errand& errand, ByteSpan reply);
   void give_up_soon(std::uint64_t question);
   void lose(Routes::iterator route);
+  bool can_hedge() const;
   void hedge();
+  bool suspect();
   void finish(std::uint64_t question, std::optional<Bytes> answer);
 
   Origin& origin_;
@@ -90,8 +92,7 @@ class StemCourier final : public Courier {
   std::optional<Time> set_out_;
   bool insists_ = false;
   bool relaxed_ = false;
-  Timer hedge_;
-  Timer await_stem_;
+  Hedger::Step step_;
   Timer release_;
   Lifetime lifetime_;
 };

@@ -33,8 +33,6 @@ constexpr Duration kShortRest = 200ms;
 constexpr Duration kLongRest = 4s;
 constexpr Duration kLongestRest = 30s;
 constexpr Duration kShortFor = 5s;
-// After a refusal, if there is lag as well.
-constexpr Duration kScarceFor = 30s;
 constexpr Duration kNeededFor = 200ms;
 
 }  // namespace
@@ -58,42 +56,43 @@ StemPool::StemPool(CircuitContext& context, Random& random, std::size_t least, S
 }
 
 Stem StemPool::take(const NodeId& unwanted_end) {
+  Stem stem = take_from_stock(unwanted_end, {});
+  return stem.circuit ? std::move(stem) : source_.build();
+}
+
+Stem StemPool::take_from_stock(const NodeId& unwanted_end, const NodeId& unwanted_vanguard) {
   demand_.record(context_.loop.now(),
                  std::clamp<Duration>(context_.pace.usual(kStemRoundTrips), 50ms, 500ms));
   steady_demand_.count(context_.loop.now());
-  context_.hedges.earn();
+  context_.hedger.earn();
   if (ready_.size() <= 1 || is_short() || rest_.running()) {
     hurry();
   } else if (!restock_.running() && ready_.size() + building_.size() <= needed()) {
     restock_.start(kHeadStart, [this] { restock(); });
   }
+  const auto is_unwanted = [&](const Circuit& stem) {
+    return stem.last_hop() == unwanted_end ||
+           (unwanted_vanguard != NodeId{} && stem.path()[1] == unwanted_vanguard);
+  };
   // The newest is at the front of `ready_`, and at the back of `building_`.
   for (List* list : {&ready_, &building_}) {
     for (auto entry = list->begin(); entry != list->end();) {
       if (!is_sound(*entry)) {
         entry = list->erase(entry);
         refill();
-      } else if (entry->stem.circuit->last_hop() == unwanted_end) {
+      } else if (is_unwanted(*entry->stem.circuit)) {
         ++entry;
       } else {
         return hand_over(entry);
       }
     }
   }
-  return source_.build();
+  return {};
 }
 
 bool StemPool::is_sound(const Entry& entry) const {
   const auto& [circuit, trunk] = entry.stem;
   return source_.is_sound(*circuit) && !(trunk && trunk->retired());
-}
-
-bool StemPool::can_spare() {
-  const Time now = context_.loop.now();
-  const bool scarce = is_short() || (context_.pace.lag() > 0s && now < refused_at_ + kScarceFor);
-  if (!scarce || ready_.size() > 1) return true;
-  hurry();
-  return upkeep_.try_spend(now);
 }
 
 bool StemPool::in_demand() const { return context_.loop.now() < last_needed_ + kNeededFor; }
@@ -121,6 +120,7 @@ Stem StemPool::hand_over(List::iterator entry) {
   stem.circuit->on_message = nullptr;
   stem.circuit->on_closed = nullptr;
   stem.circuit->on_refused = nullptr;
+  stem.circuit->on_late = nullptr;
   return stem;
 }
 
@@ -219,6 +219,10 @@ bool StemPool::start_one() {
   circuit.on_message = [this, entry](ByteSpan /*illegal*/) { failed(entry); };
   circuit.on_closed = [this, entry] { failed(entry); };
   circuit.on_refused = [this, entry] { refused(entry); };
+  // Even if it were finished, whatever took it would cross a slow relay.
+  circuit.on_late = [this, entry](std::size_t /*position*/) {
+    if (context_.hedger.allow()) failed(entry);
+  };
   entry->timer.start(circuit.patience(), [this, entry] { overdue(entry); });
   return true;
 }
@@ -250,11 +254,8 @@ void StemPool::overdue(List::iterator entry) {
   entry->timer.start(kBuildLimit, [this, entry] { failed(entry); });
   if (idle() && !ready_.empty()) return;
   entry->stem.circuit->suspect();
-  if (entry->stem.circuit->strained()) return;
   // Hedges that are late in their turn must not breed more without end.
-  if (late_.size() >= (idle() ? 1 : least_ + building_.size()) ||
-      !context_.hedges.spend(context_.loop.now()))
-    return;
+  if (late_.size() >= (idle() ? 1 : least_ + building_.size()) || !context_.hedger.allow()) return;
   move(entry, late_);
   refill();
 }
@@ -275,7 +276,6 @@ void StemPool::refused(List::iterator entry) {
   if (!entry->stem.circuit->refusal_is_shared()) return;
   entry->list->erase(entry);
   short_until_ = context_.loop.now() + kShortFor;
-  refused_at_ = context_.loop.now();
   if (!rest_.running()) rest_.start(draw_rest(), [this] { refill_when_free(); });
 }
 

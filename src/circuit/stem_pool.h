@@ -36,9 +36,8 @@ class StemPool {
   // The newest that is ready, since it is the likeliest to work; else one under construction. It
   // does not end at `unwanted_end`, unless it had to be started now.
   Stem take(const NodeId& unwanted_end = {});
-  // Whether work that can wait should take a circuit now. While they are scarce it must leave one
-  // ready, so the pool's rests pace it too.
-  [[nodiscard]] bool can_spare();
+  // The same, with neither that end nor that vanguard. It starts none, and so may give none.
+  Stem take_from_stock(const NodeId& unwanted_end, const NodeId& unwanted_vanguard);
   // Something is waiting for a circuit, so only a short rest may stand in the way.
   void hurry();
   void resume() {
@@ -95,8 +94,6 @@ class StemPool {
   Random& random_;
   const std::size_t least_;
   const Source source_;
-  // So that visitors who take every circuit cannot keep a service from publishing.
-  Allowance<> upkeep_{2s, 12};
   Demand demand_;
   Rate steady_demand_{10s};
   // How many the next refill builds beyond its need.
@@ -112,7 +109,6 @@ class StemPool {
   bool was_full_ = false;
   bool held_ = false;
   Time last_needed_ = Time::min();
-  Time refused_at_ = Time::min();
   Time short_until_;
   bool works_ = false;
   Timer pause_;

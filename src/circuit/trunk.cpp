@@ -179,8 +179,8 @@ void Trunk::end() {
   if (rejected_) context_.on_guard_rejected(path()[0]);
 }
 
-std::shared_ptr<Trunk> SharedTrunks::find(const NodeId& guard) const {
-  const auto found = trunks_.find({guard});
+std::shared_ptr<Trunk> SharedTrunks::find(const std::vector<NodeId>& path) const {
+  const auto found = trunks_.find(path);
   return found != trunks_.end() ? found->second : nullptr;
 }
 

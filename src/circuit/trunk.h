@@ -114,7 +114,8 @@ class SharedTrunks {
   // One for each of these hops, from the guard on. Those that are missing are started.
   TrunkPath through(const std::vector<const RelayInfo*>& pins);
   // Null if there is none.
-  std::shared_ptr<Trunk> find(const NodeId& guard) const;
+  std::shared_ptr<Trunk> find(const NodeId& guard) const { return find(std::vector{guard}); }
+  std::shared_ptr<Trunk> find(const std::vector<NodeId>& path) const;
 
  private:
   CircuitContext& context_;

@@ -88,7 +88,7 @@ void VanguardWatch::beat() {
 void VanguardWatch::review() {
   if (probes_.empty()) return;
   const auto is_deaf = [this](const auto& pin) {
-    return all_silent(pin.id) && !guards_.is_cut_off(pin.id);
+    return all_silent(pin.id) && !health_.is_cut_off(pin.id);
   };
   if (std::ranges::none_of(choice_.pinned(colour_).pins, is_deaf)) return;
   const auto may_hear = [this](const NodeId& guard) { return !all_silent(guard); };
@@ -181,22 +181,20 @@ void VanguardWatch::closed(PinHop pair) {
 }
 
 void VanguardWatch::answered(PinHop pair) {
-  const bool was_silent = health_.set_silent(pair, false);
+  health_.note_probe(pair, true);
   rest(pair);
   for (const auto& pin : choice_.pinned(colour_).pins) {
     if (pin.id == pair.guard || all_silent(pin.id))
-      guards_.set_cut_off(pin.id, pin.id != pair.guard);
+      health_.set_cut_off(pin.id, pin.id != pair.guard);
   }
-  if (was_silent) on_changed();
 }
 
 // The circuit stays, since a late answer is as good as any.
 void VanguardWatch::fell_silent(PinHop pair) {
-  const bool is_news = health_.set_silent(pair, true);
+  health_.note_probe(pair, false);
   rest(pair);
   ask_all(pair.guard);
   review();
-  if (is_news) on_changed();
 }
 
 void VanguardWatch::rest(const PinHop& pair) {
@@ -217,17 +215,17 @@ void VanguardWatch::rest(const PinHop& pair) {
   }
   probe.pause = std::clamp(2 * probe.pause, kFirstPause, guards_.longest_pause());
   probe.timer.start(context_.random.between(probe.pause / 2, probe.pause), [this, pair] {
-    const bool matters = guards_.is_cut_off(pair.guard) || choice_.is_in_use(colour_, pair.guard);
+    const bool matters = health_.is_cut_off(pair.guard) || choice_.is_in_use(colour_, pair.guard);
     matters ? ask(pair) : forget(pair);
   });
 }
 
 void VanguardWatch::forget(PinHop pair) {
   probes_.erase(pair);
-  health_.set_silent(pair, false);
+  health_.forget_probe(pair);
   const auto shares_guard = [&](const auto& entry) { return entry.first.guard == pair.guard; };
   // With no probe left, nothing would ever take the mark back.
-  if (std::ranges::none_of(probes_, shares_guard)) guards_.set_cut_off(pair.guard, false);
+  if (std::ranges::none_of(probes_, shares_guard)) health_.set_cut_off(pair.guard, false);
 }
 
 }  // namespace lh

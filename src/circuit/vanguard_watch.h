@@ -5,8 +5,8 @@
 
 namespace lh {
 
-// Which vanguards answer behind the guards of one colour. The only evidence is a probe: a circuit
-// that ends at the vanguard. A stall further on may prompt one, but cannot make it fail, so the far
+// Probes the vanguards behind one colour's guards for PinHealth, each with a circuit that ends
+// there. A stall further on may prompt one, but cannot make it fail, so the far
 // side changes no pin and no pin's share of the circuits.
 //
 // A guard behind which every vanguard is silent is left only once one answers behind a standby.
@@ -26,8 +26,6 @@ class VanguardWatch {
   bool has_heartbeat() const { return heartbeat_.running(); }
   // The guards or the pins may have changed.
   void review();
-
-  Callback<> on_changed;
 
  private:
   struct Probe {

@@ -13,9 +13,29 @@ constexpr int kMostForks = 3;
 // and little if it has been heard since. But a thin line is strained for good, and a vanguard may
 // be slow, so one gets only a few tries.
 bool VisitCircuits::keeps_trunk() {
-  if (!trunk_ || trunk_works_) return trunk_ != nullptr;
+  if (!trunk_ || blame_ == Blame::kVanguard) return false;
+  if (trunk_works_ || blame_ == Blame::kLaterHop) return true;
   if (origin_.strained(colour_)) return ++tries_in_strain_ % (kMostForks + 1) != 0;
+  // Any later hop would have been called late.
+  if (blame_ == Blame::kUnexplained && origin_.roster().has_started(Capability::kSteady) &&
+      origin_.ready_stems(colour_) > 0)
+    return false;
   return origin_.in_crowd() && trunk_->vanguard_heard() > std::exchange(trunk_taken_, Time::max());
+}
+
+// A signal has come through the vanguard, so the next try keeps that. Otherwise a hop further on
+// could ask for vanguard after vanguard.
+void VisitCircuits::heed_signals(Circuit& circuit) {
+  circuit.on_delay = lifetime_.guard([this, &circuit](std::optional<std::size_t> position) {
+    if (trunk_ && circuit.path()[1] == trunk_->path()[1])
+      blame_ = !position       ? Blame::kUnexplained
+               : position == 1 ? Blame::kVanguard
+                               : Blame::kLaterHop;
+    if (position != 2) return;
+    offered_->middles.strike(circuit.path()[2]);
+    offered_->points.strike(circuit.path()[2]);
+    if (proven_ == circuit.path()[2]) proven_ = {};
+  });
 }
 
 std::unique_ptr<Circuit> VisitCircuits::take_from_stock(const NodeId& unwanted_end) {
@@ -25,11 +45,15 @@ std::unique_ptr<Circuit> VisitCircuits::take_from_stock(const NodeId& unwanted_e
                                middles.again(origin_.settled(), unwanted_end));
     if (forked && forked->last_hop() != unwanted_end) {
       middles.add(forked->last_hop());
+      heed_signals(*forked);
       return forked;
     }
   }
-  Stem stem = origin_.stem(colour_, unwanted_end, trunk_ ? trunk_->path()[1] : NodeId{});
+  const NodeId vanguard = trunk_ ? trunk_->path()[1] : NodeId{};
+  Stem stem = blame_ == Blame::kVanguard ? origin_.stem_around(colour_, unwanted_end, vanguard)
+                                         : origin_.stem(colour_, unwanted_end, vanguard);
   trunk_ = std::move(stem.trunk);
+  blame_ = Blame::kNoDelay;
   trunk_taken_ = origin_.loop().now();
   if (!trunk_) return std::move(stem.circuit);
   // The stem's own middle then carries nothing, and only its trunk is used.
@@ -38,6 +62,7 @@ std::unique_ptr<Circuit> VisitCircuits::take_from_stock(const NodeId& unwanted_e
     if (!stem.circuit) return origin_.no_circuit(colour_);
   }
   middles.add(stem.circuit->last_hop());
+  heed_signals(*stem.circuit);
   return std::move(stem.circuit);
 }
 
@@ -45,7 +70,8 @@ void VisitCircuits::drop() {
   stem_ = {};
   meeting_ = {};
   trunk_.reset();
-  riding_ = rode_ = trunk_works_ = false;
+  riding_ = rode_ = false;
+  set_trunk_works(false);
 }
 
 void VisitCircuits::prepare_ride(const NodeId& seat) {
@@ -55,7 +81,13 @@ void VisitCircuits::prepare_ride(const NodeId& seat) {
 
 std::unique_ptr<Circuit> VisitCircuits::lookup_stem(const NodeId& unwanted_end) {
   if (std::exchange(riding_, false) && stem_.circuit) return hand_over(stem_);
-  const bool first = !trunk_;
+  const bool first = !trunk_ || blame_ == Blame::kVanguard;
+  // The stem that waits for the introduction is a step ahead of any new one.
+  if (blame_ == Blame::kLaterHop && stem_.circuit && stem_.circuit->last_hop() != unwanted_end) {
+    auto ahead = hand_over(stem_);
+    fork(stem_);
+    return ahead;
+  }
   auto stem = take_from_stock(unwanted_end);
   if (first) {
     fork(stem_);
@@ -80,6 +112,14 @@ void VisitCircuits::hold(Spare& spare, std::unique_ptr<Circuit> circuit) {
   if (!spare.circuit) return;
   spare.due = origin_.loop().now() + spare.circuit->patience();
   spare.circuit->on_message = [&spare](ByteSpan /*illegal*/) { spare.circuit.reset(); };
+  heed_signals(*spare.circuit);
+  spare.circuit->on_late = [this, &spare](std::size_t position) {
+    if (position == 1) {
+      spare.due = origin_.loop().now();
+      return;
+    }
+    if (spare.forks < kMostForks && origin_.hedger(colour_).allow()) fork(spare);
+  };
   spare.circuit->on_closed = [this, &spare] {
     if (&spare == &stem_) lost_connection(*spare.circuit);
     spare.circuit.reset();
@@ -99,6 +139,7 @@ bool VisitCircuits::is_of_use(Spare& spare) const {
 std::unique_ptr<Circuit> VisitCircuits::hand_over(Spare& spare) {
   spare.circuit->on_message = nullptr;
   spare.circuit->on_closed = nullptr;
+  spare.circuit->on_late = nullptr;
   return std::move(spare.circuit);
 }
 
@@ -109,6 +150,8 @@ VisitCircuits::Rendezvous VisitCircuits::rendezvous() {
   if (!riding_ && std::exchange(rode_, false) && !stem_.circuit) fork(stem_);
   if (!is_of_use(stem_)) hold(stem_, take_from_stock({}));
   const RelayInfo* again = offered.again(origin_.settled());
+  const RelayInfo* proven = origin_.settled().find(proven_);
+  if (proven != nullptr && blame_ == Blame::kLaterHop && !meeting_.circuit) again = proven;
   if (again != nullptr || !is_of_use(meeting_) || listed() == nullptr) fork(meeting_, again);
   if (!meeting_.circuit) {
     // Its pins are no longer of use, so the next try must not start from it.

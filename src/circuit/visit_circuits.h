@@ -38,7 +38,12 @@ class VisitCircuits {
   void lost_rendezvous(const Circuit& circuit) { offered_->points.strike_if_unreached(circuit); }
   void lost_connection(const Circuit& circuit) { offered_->middles.strike_if_unreached(circuit); }
   // A try that reached its point says nothing against the trunk, so later circuits fork from it.
-  void set_trunk_works(bool works) { trunk_works_ = works; }
+  void set_trunk_works(bool works) {
+    trunk_works_ = works;
+    blame_ = Blame::kNoDelay;
+  }
+  // That rendezvous point has answered, so the hedge for a late signal need not risk another.
+  void prefer_rendezvous(const NodeId& relay) { proven_ = relay; }
   // The visit starts again from nothing.
   void drop();
   // As Origin::connect.
@@ -55,6 +60,7 @@ class VisitCircuits {
   };
 
   bool keeps_trunk();
+  void heed_signals(Circuit& circuit);
   std::unique_ptr<Circuit> take_from_stock(const NodeId& unwanted_end);
   void fork(Spare& spare, const RelayInfo* relay = nullptr);
   void hold(Spare& spare, std::unique_ptr<Circuit> circuit);
@@ -76,6 +82,11 @@ class VisitCircuits {
   bool rode_ = false;
   bool trunk_works_ = false;
   int tries_in_strain_ = 0;
+  // What the last delay on the present trunk was put down to.
+  enum class Blame : std::uint8_t { kNoDelay, kUnexplained, kVanguard, kLaterHop };
+  Blame blame_ = Blame::kNoDelay;
+  NodeId proven_;
+  Lifetime lifetime_;
 };
 
 }  // namespace lh

@@ -1,42 +1,24 @@
-#include <fcntl.h>
 #include <fmt/core.h>
-#include <unistd.h>
 
-#include <csignal>
 #include <nlohmann/json.hpp>
 
 #include "access/route_mark.h"
 #include "base/error.h"
 #include "base/log.h"
 #include "cli/commands.h"
-#include "crypto/address.h"
+#include "control/answer.h"
 #include "crypto/text.h"
 #include "daemon/visiting.h"
 #include "door/door.h"
 #include "http/html.h"
 #include "http/percent.h"
-#include "linux/system_loop.h"
+#include "launcher/page_server.h"
+#include "launcher/start_page.h"
 #include "sandbox/browser.h"
-#include "sandbox/enclosure.h"
+#include "system/system_loop.h"
 
 namespace lh {
 namespace {
-
-// Empty for an address. That is checked here, and a name by the client, so that a browser never
-// takes a mistyped one for a search.
-std::string name_in(const Setting& typed) {
-  std::string host = address_request("", typed).value("address", "");
-  if (parse_name(host)) return host;
-  require_address(host);
-  return "";
-}
-
-std::string url_of(const Setting& typed) {
-  const std::string text(trimmed(typed.text()));
-  const bool has_scheme =
-      typed.word().starts_with("http://") || typed.word().starts_with("https://");
-  return has_scheme ? text : "http://" + text;
-}
 
 // A browser shows only its own error if HTTPS is refused. Plain HTTP is left for the reader to
 // choose, since the site's HTTPS may only be down.
@@ -44,9 +26,12 @@ std::string first_page(SystemLoop& loop, const Arguments& arguments, const std::
   constexpr std::string_view kScheme = "https://";
   constexpr int kHttpsPort = 443;
   if (!lower_case(url).starts_with(kScheme)) return url;
-  const std::string rest = url.substr(kScheme.size());
+  std::string rest = url.substr(kScheme.size());
+  const std::size_t path = std::min(rest.find_first_of("/?#"), rest.size());
+  if (const std::string port = fmt::format(":{}", kHttpsPort); rest.substr(0, path).ends_with(port))
+    rest.erase(path - port.size(), port.size());
   if (rest.substr(0, rest.find_first_of("/?#")).find(':') != std::string::npos) return url;
-  Json request = address_request("check", arguments["address"]);
+  Json request = address_request("check", {.value = url.substr(0, url.find_first_of("?#"))});
   request["port"] = kHttpsPort;
   const Json answer = Question(loop, arguments["state"].path(), request).await(loop);
   if (answer.value("error", "") != describe(Fault::kRefused).name) return url;
@@ -68,7 +53,7 @@ class OwnClient {
 
   void start() {
     if (process_ && !process_->exit_status()) return;
-    if (process_ && process_->exit_status() != 0 && ++failures_ == kMostFailures) {
+    if (process_ && process_->exit_status() != 0 && ++failures_ >= kMostFailures) {
       throw Error("the client could not start");
     }
     if (was_indirect(arguments_["state"].path())) {
@@ -79,72 +64,141 @@ class OwnClient {
     }
     const Path network = arguments_["network"].path();
     NetworkFile::load(network);
-    process_.emplace(Child::Options{
-        .command = {std::filesystem::read_symlink("/proc/self/exe"), "client", "--state",
-                    arguments_["state"].path(), "--network", network, "--socks=off", "--http=off",
-                    "--until-unused", "--log-level=warning"},
-        .kind = Child::Kind::kDetached});
+    process_.emplace(std::vector<std::string>{
+        "client", "--state", arguments_["state"].path().string(), "--network", network.string(),
+        "--socks=off", "--http=off", "--until-unused", "--log-level=warning"});
   }
 
  private:
   static constexpr int kMostFailures = 3;
 
   const Arguments& arguments_;
-  std::optional<Child> process_;
+  std::optional<DetachedCommand> process_;
   int failures_ = 0;
 };
 
 // A browser's own chatter names the sites that it is at.
-void silence_errors() { dup2(open("/dev/null", O_WRONLY | O_CLOEXEC), STDERR_FILENO); }
+bool shows_browsers_errors(const Arguments& arguments) {
+  return arguments["log-level"].word() == "debug";
+}
 
-int run_browse(const Arguments& arguments) {
-  const std::string name = name_in(arguments["address"]);
-  const std::string url = url_of(arguments["address"]);
+void open_site(const Arguments& arguments, const launcher::SiteUrl& url) {
   const Path program = find_browser(arguments.find("browser"));
   SystemLoop loop;
-  const auto enclosure = Enclosure::make(Enclosure::Kind::kNetwork);
-  Door door(loop, arguments["state"].path(), Door::Kind::kHttpProxy, name);
-  const auto admit = [&](std::unique_ptr<Socket> socket) {
-    door.admit(pipe_of(std::move(socket)));
-  };
-  std::unique_ptr<Listener::Port> proxy;
-  if (enclosure) {
-    proxy = enclosure->listen(loop, admit);
-  } else {
-    if (!arguments.flag("allow-unconfined")) {
-      throw Error(
-          "this system allows no namespaces, so the browser cannot be confined, and a flaw in it "
-          "could show a site where you are; allow user namespaces, or add --allow-unconfined");
-    }
-    log::warning("this system allows no namespaces, so only its settings hold the browser in");
-    proxy = loop.listen(any_loopback_port(), [&](std::unique_ptr<Socket> socket) {
-      if (is_owner_or_root(socket->user())) admit(std::move(socket));
-    });
-  }
+  const Browser browser(loop, program, arguments.flag("allow-unconfined"));
+  Door door(loop, arguments["state"].path(), Door::Kind::kHttpProxy, url.name);
+  const auto proxy = browser.listen(
+      [&](std::unique_ptr<Socket> socket) { door.admit(pipe_of(std::move(socket))); });
   OwnClient own_client(arguments);
   while (!door.await_client()) own_client.start();
-  const std::string page = first_page(loop, arguments, url);
+  browser.run(proxy->endpoint(), {url.text, first_page(loop, arguments, url.text)},
+              shows_browsers_errors(arguments));
+}
 
-  for (const int number : {SIGTERM, SIGINT, SIGHUP, SIGQUIT})
-    loop.on_signal(number, [&] { loop.stop(); });
-  const Profile profile(enclosure.get());
-  Child::Options options = profile.launch(program, proxy->endpoint(), url, page);
-  options.prepare = [&] {
-    if (arguments["log-level"].word() != "debug") silence_errors();
-  };
-  std::optional<Child> browser;
-  loop.on_signal(SIGCHLD, [&] {
-    if (browser->exit_status()) loop.stop();
-  });
-  browser.emplace(std::move(options));
-  loop.run();
-  if (const int status = browser->exit_status().value_or(0); status != 0) {
-    throw Error(
-        fmt::format("{} ended with status {}; it needs a display, and --log-level debug "
-                    "shows what it says",
-                    program.string(), status));
+// What the start page asks of the client, which it keeps running. Nothing passes through its door.
+class Launcher {
+ public:
+  Launcher(SystemLoop& loop, const Arguments& arguments)
+      : loop_(loop),
+        arguments_(arguments),
+        door_(loop, arguments["state"].path(), Door::Kind::kHttpProxy),
+        own_client_(arguments) {
+    while (!door_.await_client()) own_client_.start();
   }
+
+  launcher::StartPage::Network network() {
+    // The client's own, since one that was running may have had another file.
+    const Json status = ask(arguments_["state"].path(), {{"command", "status"}});
+    return {status.value("fingerprint", "unknown, until the running client is restarted"),
+            [this] { return joining(); }, [this](const auto& url) { open(url); }};
+  }
+
+ private:
+  // No page is served meanwhile.
+  static constexpr Duration kPatience = 2s;
+  // Until then, what a client lacks is no trouble.
+  static constexpr Duration kUsualJoining = 10s;
+
+  Json ask_client(const Json& request) const {
+    return ask(arguments_["state"].path(), request, kPatience);
+  }
+
+  launcher::Joining joining() try {
+    using launcher::Joining;
+    const Json status = ask_client({{"command", "status"}});
+    if (status.value("error", "") == "not_running") {
+      own_client_.start();
+      return {};
+    }
+    if (status.value("healthy", false)) return {Joining::kReady};
+    const std::string trouble = status.value("trouble", status.value("message", ""));
+    return {status.value("relays", 0) > 0 ? Joining::kBuildingPaths : Joining::kFindingRelays,
+            loop_.now() < began_ + kUsualJoining ? "" : trouble};
+  } catch (const std::runtime_error& error) {
+    return {.trouble = error.what()};
+  }
+
+  void open(const launcher::SiteUrl& url) {
+    // The last line of a wrapped address looks like a name.
+    if (!url.name.empty() &&
+        ask_client({{"command", "door"}, {"name", url.name}}).value("error", "") ==
+            describe(Fault::kUnknownName).name) {
+      throw Error(
+          "that is not a whole address, which has 56 characters before .lantern, nor one of your "
+          "names");
+    }
+    std::vector<std::string> words{"browse", url.text};
+    for (const std::string name : {"state", "network", "browser", "log-level"}) {
+      if (const Setting* given = arguments_.find(name)) {
+        const bool is_path = name == "state" || name == "network";
+        words.push_back("--" + name + "=" + (is_path ? given->path().string() : given->text()));
+      }
+    }
+    for (const std::string name : {"allow-unconfined", "dialogs"}) {
+      if (arguments_.flag(name)) words.push_back("--" + name);
+    }
+    windows_.remove_if(
+        [](const DetachedCommand& window) { return window.exit_status().has_value(); });
+    windows_.emplace_back(std::move(words));
+  }
+
+  SystemLoop& loop_;
+  const Arguments& arguments_;
+  const Time began_ = loop_.now();
+  Door door_;
+  OwnClient own_client_;
+  std::list<DetachedCommand> windows_;
+};
+
+int open_start_page(const Arguments& arguments) {
+  using launcher::StartPage;
+  const Path program = find_browser(arguments.find("browser"));
+  SystemLoop loop;
+  const Browser browser(loop, program, arguments.flag("allow-unconfined"));
+  std::optional<Launcher> launcher;
+  std::variant<StartPage::Network, StartPage::Failure> network;
+  try {
+    network = launcher.emplace(loop, arguments).network();
+  } catch (const std::runtime_error& error) {
+    report_failure(failure("failed", network.emplace<StartPage::Failure>(error.what())), false);
+  }
+  launcher::PageServer server(StartPage(network, browser.is_confined()));
+  const auto proxy =
+      browser.listen([&](std::unique_ptr<Socket> socket) { server.admit(std::move(socket)); });
+  const std::string url(StartPage::kUrl);
+  browser.run(proxy->endpoint(), {url, url}, shows_browsers_errors(arguments));
+  return launcher ? 0 : 1;
+}
+
+int run_browse(const Arguments& arguments) try {
+  const Setting* address = arguments.find("address");
+  if (address == nullptr) return open_start_page(arguments);
+  open_site(arguments, launcher::read_pasted_url(address->text()));
   return 0;
+} catch (const std::runtime_error& error) {
+  if (arguments.flag("dialogs"))
+    show_failure(fmt::format("Lanternhouse has stopped: {}.", error.what()));
+  throw;
 }
 
 }  // namespace
@@ -154,15 +208,17 @@ Command browse_command() {
       .name = "browse",
       .summary =
           "Open a site in a throwaway browser that can reach only .lantern addresses.\n"
+          "With no address it opens a start page, which asks for one.\n"
           "It uses the running client, or else runs one until the browser is closed.",
       .example = "lanternhouse browse --network network.toml ADDRESS",
       .options = {{.name = "address",
                    .placeholder = "ADDRESS",
                    .help = "The site's .lantern address or name, or a URL there",
-                   .kind = Option::kOperand,
-                   .required = true},
+                   .kind = Option::kOperand},
                   {"browser", "PROGRAM", "Firefox or Chromium (default: the first that is found)"},
                   {"allow-unconfined", "", "Go on even if the system cannot confine the browser",
+                   Option::kSwitch},
+                  {"dialogs", "", "Show a failure in a window too, for use with no terminal",
                    Option::kSwitch},
                   network_option(),
                   state_option("client")},

@@ -7,7 +7,7 @@
 #include "client/list_download.h"
 #include "daemon/daemon.h"
 #include "daemon/network_status.h"
-#include "daemon/serve_config.h"
+#include "daemon/setting_values.h"
 #include "daemon/sleep.h"
 #include "daemon/visiting.h"
 #include "door/answer_finisher.h"
@@ -125,6 +125,7 @@ int run_client(const Arguments& arguments) {
   });
   return daemon.run([&] {
     Json status = client.status();
+    status["fingerprint"] = options.origin.network.fingerprint();
     for (const auto& [name, path, dialect] : unix_proxies) status[name] = "unix:" + path.string();
     return status;
   });

@@ -10,7 +10,7 @@
 #include "crypto/client_key_text.h"
 #include "crypto/key_file.h"
 #include "door/addresses.h"
-#include "linux/folder_owner.h"
+#include "system/folder_owner.h"
 
 namespace lh {
 namespace {

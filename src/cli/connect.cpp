@@ -11,7 +11,7 @@
 #include "cli/commands.h"
 #include "door/addresses.h"
 #include "door/forward.h"
-#include "linux/system_loop.h"
+#include "system/system_loop.h"
 
 namespace lh {
 namespace {

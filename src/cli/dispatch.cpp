@@ -1,10 +1,7 @@
 #include <fmt/core.h>
 #include <sodium.h>
-#include <sys/prctl.h>
-#include <sys/resource.h>
 
 #include <algorithm>
-#include <csignal>
 #include <cstdio>
 #include <map>
 #include <nlohmann/json.hpp>
@@ -15,21 +12,14 @@
 #include "cli/flags.h"
 #include "cli/manual.h"
 #include "control/answer.h"
+#include "system/this_process.h"
 
 namespace lh {
 namespace {
 
 void prepare_process() {
   if (sodium_init() < 0) throw Error("cannot start libsodium");
-  static_cast<void>(std::signal(SIGPIPE, SIG_IGN));
-  // A supervisor may pass it on ignored, and then no child could be waited for.
-  static_cast<void>(std::signal(SIGCHLD, SIG_DFL));
-  // A file size limit is a full disk by another name.
-  static_cast<void>(std::signal(SIGXFSZ, SIG_IGN));
-  // A core dump would hold keys. The limit alone does not stop one that is piped to a program.
-  const rlimit none{};
-  setrlimit(RLIMIT_CORE, &none);
-  prctl(PR_SET_DUMPABLE, 0);
+  protect_process();
 }
 
 void set_log_level(const Setting& setting) {

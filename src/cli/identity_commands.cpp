@@ -14,8 +14,8 @@
 #include "daemon/serve_config.h"
 #include "keys/identity.h"
 #include "keys/key_ledger.h"
-#include "linux/folder_owner.h"
 #include "roster/network_file.h"
+#include "system/folder_owner.h"
 #include "wire/stored.h"
 
 namespace lh {

@@ -16,10 +16,10 @@
 #include "daemon/recovery.h"
 #include "daemon/test_visits.h"
 #include "feed/enrolment.h"
-#include "linux/folder_owner.h"
 #include "relay/duties.h"
 #include "relay/relay.h"
 #include "roster/classes.h"
+#include "system/folder_owner.h"
 
 namespace lh {
 namespace {
@@ -245,6 +245,15 @@ int run_authority(const Arguments& arguments) {
   answer_votes(daemon.control(), authority);
   answer_recovery(daemon.control(), authority, options);
   answer_network_status(daemon.control(), authority);
+  // It is healthy while it hears a quorum, but its operator should know before the next one goes.
+  daemon.troubles = [&, own = daemon.troubles] {
+    std::set<std::string> troubles = own();
+    const Json status = authority.status();
+    for (const Json& id : status["out_of_touch"]) {
+      troubles.insert("it has lost touch with authority " + id.get<std::string>());
+    }
+    return troubles;
+  };
   std::optional<TestVisits> visits;
   if (metrics_address && options.measures) visits.emplace(daemon.loop(), options.network);
   const auto page = [&](Json status) {

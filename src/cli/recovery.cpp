@@ -11,7 +11,7 @@
 #include "cli/commands.h"
 #include "control/answer.h"
 #include "control/ask.h"
-#include "linux/folder_owner.h"
+#include "system/folder_owner.h"
 #include "wire/stored.h"
 
 namespace lh {

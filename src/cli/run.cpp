@@ -26,6 +26,7 @@
 #include "sandbox/program_streams.h"
 #include "sandbox/published_port.h"
 #include "sandbox/terminal_return.h"
+#include "system/this_process.h"
 
 namespace lh {
 namespace {

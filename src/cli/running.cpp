@@ -1,7 +1,5 @@
 #include "cli/running.h"
 
-#include <unistd.h>
-
 #include <nlohmann/json.hpp>
 
 #include "control/ask.h"
@@ -12,7 +10,8 @@ namespace {
 // One that is too busy to answer is running all the same.
 bool is_running(const Path& state) {
   // Only its own user and root can ask.
-  return access(state.c_str(), X_OK) == 0 &&
+  std::error_code barred;
+  return exists(state / ".", barred) &&
          ask(state, {{"command", "status"}}, 1s).value("error", "") != "not_running";
 }
 

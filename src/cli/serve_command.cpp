@@ -301,8 +301,7 @@ Command serve_command() {
             "Keep no introduction points at directories; =false is quicker, but shows them more",
             Option::kSwitch, "true"},
            {"capacity", "RATE", "What its guards should be able to carry, such as 200Mbit/s"},
-           {"pin-third-hop", "", "Make circuits a hop longer, and the guard harder to discover",
-            Option::kSwitch}},
+           pin_third_hop_option()},
       .run = serve};
 }
 

@@ -12,7 +12,7 @@
 #include "daemon/serve_config.h"
 #include "keys/identity.h"
 #include "keys/key_ledger.h"
-#include "linux/system_loop.h"
+#include "system/system_loop.h"
 
 namespace lh {
 namespace {

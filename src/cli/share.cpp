@@ -1,4 +1,4 @@
-// `share` and `receive`: a host with one throwaway service, and its web server.
+// `share` and `receive`: a host with one service, and its web server.
 #include <fmt/core.h>
 #include <unistd.h>
 
@@ -9,6 +9,7 @@
 #include "crypto/address.h"
 #include "daemon/daemon.h"
 #include "daemon/network_status.h"
+#include "daemon/serve_config.h"
 #include "daemon/serve_control.h"
 #include "daemon/sleep.h"
 #include "drop/inbox.h"
@@ -44,26 +45,42 @@ class ProgressLine {
   Timer timer_;
 };
 
-// The key is never stored, so the address ends with the process. The guards are stored, since new
-// ones at each start would soon include a hostile one.
+// Unless the address is kept, the key is never stored. The guards always are, since new ones at
+// each start would soon include a hostile one.
 int serve_site(const Arguments& arguments, const std::string& role, const drop::Progress& progress,
                const std::function<drop::Server::Site(Daemon&)>& make_site) {
+  const bool lasting = arguments.flag("keep-address");
+  for (const char* ending : {".key", ".signing"}) {
+    if (!lasting && exists(service_file(arguments["state"].path(), role, ending))) {
+      arguments["state"].fail("this folder keeps an address; add --keep-address, or name another");
+    }
+  }
   Host::Options options;
-  options.new_addresses = true;
+  options.new_addresses = !lasting;
+  options.pin_third_hop = arguments.flag("pin-third-hop");
   options.network = NetworkFile::load(arguments["network"].path());
   const AccessSettings settings = read_access(arguments);
   Daemon daemon(arguments, role);
-  daemon.end_with_terminal();
   node::Node node(daemon.loop(), daemon.state(), settings);
   drop::Server server(daemon.loop(), make_site(daemon));
-  Host& host = node.start_host(daemon.state(), options);
   ServiceConfig service;
   service.name = role;
   service.ports[kHttpPort].built_in = [&server](const auto& alias, const auto& /*client*/) {
     return server.connect(alias);
   };
-  service.key = Secret::generate();
-  host.add(service);
+  if (lasting) options.services = {service};
+  Host& host = node.start_host(daemon.state(), options);
+  if (lasting) {
+    daemon.watch_disk();
+    daemon.reload = [&](const DiskDone& done) {
+      arguments.reread({});
+      host.reload(options.services, done);
+    };
+  } else {
+    daemon.end_with_terminal();
+    service.key = Secret::generate();
+    host.add(service);
+  }
   answer_rejoin(daemon.control(), host);
   answer_network_status(daemon.control(), host.origin());
   answer_sleep(daemon, node);
@@ -100,7 +117,7 @@ int receive(const Arguments& arguments) {
   drop::Progress progress;
   return serve_site(arguments, "receive", progress, [&](Daemon& daemon) {
     const auto print = [&daemon](const Path& path) { daemon.print(path.string()); };
-    return drop::Inbox{folder, most_bytes, progress, print};
+    return drop::Inbox{folder, arguments["title"].text(), most_bytes, progress, print};
   });
 }
 
@@ -127,11 +144,18 @@ Command receive_command() {
   return {
       .name = "receive",
       .summary =
-          "Offer an upload page at a new address until Ctrl-C, and print its URL.\n"
-          "It then prints the path of each file that has arrived whole.",
-      .example = "lanternhouse receive ~/inbox",
-      .options = {{"folder", "FOLDER", "Where to store the files", Option::kOperand, "", true},
+          "Offer a page that takes messages and files until Ctrl-C, and print its URL.\n"
+          "It then prints the path of each that has arrived whole.",
+      .example =
+          "lanternhouse receive ~/inbox\n"
+          "lanternhouse receive ~/tips --keep-address --title 'Send us a tip'",
+      .options = {{"folder", "FOLDER", "Where to store them", Option::kOperand, "", true},
                   {"max-size", "SIZE", "The most that one upload may hold", Option::kValue, "20GB"},
+                  {"keep-address", "", "Store the key, and have the same address at every start",
+                   Option::kSwitch},
+                  {"title", "TEXT", "The page's heading", Option::kValue,
+                   "Send a message or files"},
+                  pin_third_hop_option(),
                   network_option(),
                   own_state("receive"),
                   source_option()},

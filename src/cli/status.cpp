@@ -17,9 +17,12 @@ constexpr Duration kRestartPatience = 30min;
 // Without --state, the one daemon that runs.
 Path state_of_only(const Arguments& arguments) {
   if (const Setting* state = arguments.find("state")) return state->path();
-  const auto running = running_daemons({"client", "host", "relay", "bridge", "authority"});
+  const auto running =
+      running_daemons({"client", "host", "relay", "bridge", "authority", "receive"});
   if (running.size() > 1) {
-    const std::vector<std::string> names(running.begin(), running.end());
+    std::vector<std::string> names(running.size());
+    std::ranges::transform(running, names.begin(),
+                           [](const Path& state) { return state.string(); });
     throw UsageError(fmt::format("choose a daemon with --state: {}", fmt::join(names, " or ")));
   }
   return running.empty() ? default_state("") : running.front();
@@ -58,7 +61,7 @@ Command reload_command() {
                        Option::kSwitch},
                       json_option()},
           .run = [](const Arguments& arguments) {
-            const Path state = state_of_first(arguments, {"host", "relay", "bridge"});
+            const Path state = state_of_first(arguments, {"host", "relay", "bridge", "receive"});
             if (arguments.flag("or-restart")) return restart(arguments, state, true);
             return print_answer(arguments, ask(state, {{"command", "reload"}}));
           }};

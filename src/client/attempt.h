@@ -33,6 +33,9 @@ class Attempt {
   Callback<bool> on_waiting;
   // The service has taken it.
   Callback<> on_accepted;
+  // A hop says that a relay of the client's choice is late, or else that the point or its host is.
+  enum class Late : std::uint8_t { kOwnPath, kPoint };
+  Callback<Late> on_late;
   // Its rendezvous point should have answered by now.
   Callback<> on_rendezvous_overdue;
   // Nothing more is sent unless `retry` is called.

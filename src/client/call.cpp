@@ -37,7 +37,7 @@ CallEvidence Call::evidence(Event event, const std::optional<Failure>& visit) co
                 : unserved() ? Awaits::kVisit
                              : Awaits::kHost,
       .age = origin.loop().now() - made_,
-      .overloaded = origin.overloaded(other(colour_of(destination_.visitor.service)))};
+      .own_path = origin.own_path(other(colour_of(destination_.visitor.service)))};
   if (contact_ != nullptr) contact_->add_evidence(*this, evidence);
   return evidence;
 }

@@ -9,16 +9,15 @@ using Event = CallEvidence::Event;
 std::optional<Failure> after_waiting(const CallEvidence& evidence) {
   const bool is_due = evidence.age >= evidence.limit();
   // `overloaded` would say that nothing was sent.
-  const bool overloaded = evidence.overloaded && !evidence.request_sent;
-  if (evidence.awaits == Awaits::kDirectories) {
-    if (evidence.failed_lookups > (is_due ? 0 : 1))
-      return Failure{overloaded ? Fault::kOverloaded : Fault::kNoQuorum};
-    if (is_due && overloaded) return Failure{Fault::kOverloaded};
-  }
+  const OwnPath own_path =
+      std::min(evidence.own_path, evidence.request_sent ? OwnPath::kCutOff : OwnPath::kCongested);
+  if (evidence.awaits == Awaits::kDirectories && evidence.failed_lookups > (is_due ? 0 : 1))
+    return Failure{fault_of(LookupResult::Outcome::kNoQuorum, own_path)};
   // The host's points reach it by the same line, so their silence then shows nothing.
   if (evidence.visit && !evidence.host_answers_late) return evidence.visit;
   if (!is_due) return std::nullopt;
-  if (evidence.awaits != Awaits::kHost) return Failure{Fault::kTimeout};
+  if (evidence.awaits != Awaits::kHost)
+    return Failure{own_path == OwnPath::kCongested ? Fault::kOverloaded : Fault::kTimeout};
   return Failure{.fault = Fault::kTimeout,
                  .detail =
                      "The service was reached, but its answer to this connection did not "

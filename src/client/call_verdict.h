@@ -31,8 +31,7 @@ struct CallEvidence {
   bool request_sent = false;
   // Its session's circuit has lately stalled and gone on, as behind a transfer on a thin line.
   bool host_answers_late = false;
-  // Relays are refusing this client's circuits.
-  bool overloaded = false;
+  OwnPath own_path = OwnPath::kSound;
   // See KeyWatch::failures.
   int failed_lookups = 0;
 

@@ -1,5 +1,7 @@
 #include "client/check.h"
 
+#include "client/call_verdict.h"
+
 namespace lh {
 namespace {
 
@@ -21,9 +23,11 @@ void Check::connect(const ServiceKey& service, Meeting& meeting, std::uint16_t p
   tunnel_ = visits_.open_session(service, meeting);
   deadline_.start(kLongestConnect, [this] { finish(Failure{Fault::kTimeout, visits_.trouble()}); });
   tunnel_->open(port, {}, [this](OpenOutcome outcome) {
-    if (outcome == OpenOutcome::kRefused) return finish(Failure{Fault::kRefused});
-    if (outcome == OpenOutcome::kBusy) return finish(busy_failure(visits_.origin().random()));
-    if (outcome != OpenOutcome::kConfirmed) return finish(Failure{Fault::kRendezvousFailed});
+    using Event = CallEvidence::Event;
+    const auto fail = [this](Event event) { finish(verdict({event}, visits_.origin().random())); };
+    if (outcome == OpenOutcome::kRefused) return fail(Event::kRefused);
+    if (outcome == OpenOutcome::kBusy) return fail(Event::kBusy);
+    if (outcome != OpenOutcome::kConfirmed) return fail(Event::kSessionLost);
     connected_ = visits_.origin().loop().now() - started_;
     finish(std::nullopt);
   });

@@ -125,7 +125,8 @@ RememberedKeys::RememberedKeys(const Path& state) {
     if (!is_hidden && file.extension() != ".key") continue;
     if (is_hidden && !(salt_ && file.filename().string().starts_with(mark_of(*salt_)))) ++lost;
     try {
-      if (const auto secret = load_key(file, kClientKeyKind)) by_name_[file.filename()] = *secret;
+      if (const auto secret = load_key(file, kClientKeyKind))
+        by_name_[file.filename().string()] = *secret;
     } catch (const std::runtime_error&) {
       // A visit that needs it says so.
     }

@@ -11,8 +11,8 @@ namespace {
 
 // Between visits that fail to resume. The session itself decides when to give up.
 constexpr Duration kResumePause = 1s;
-// After this the host may have been replaced unnoticed. A request that left with its Open could not
-// then be sent to the new one.
+// After this much silence the host may have been replaced unnoticed. A request that left with its
+// Open could not then be sent to the new one.
 constexpr Duration kTrustedFor = 10s;
 // Between searches for a second circuit, which cannot help if a guard is what is slow.
 constexpr Duration kFirstSearchGap = 5s;
@@ -72,7 +72,7 @@ Contact::~Contact() {
 
 bool Contact::takes_calls() const {
   if (over_ || keys_.superseded() || (tunnel_ && !tunnel_->accepts_streams())) return false;
-  if (resuming_ && has_others_) return false;
+  if ((resuming_ && has_others_) || (tunnel_ && tunnel_->is_backlogged())) return false;
   const auto has_no_stream = [](const Call* call) { return !call->stream_; };
   return streams() + std::ranges::count_if(calls_, has_no_stream) < kMostClientStreams;
 }
@@ -133,7 +133,7 @@ void Contact::attach(Call& call, std::unique_ptr<Pipe> pipe, ByteSpan to_socket,
 void Contact::met(Meeting& meeting) {
   const wire::Greeted verdict = meeting.established.greeting.verdict;
   const std::uint16_t port = meeting.established.port;
-  heard_ = now();
+  greeted_ = now();
   instance_ = visit_->instance();
   const Fetched& descriptor = *visit_->descriptor();
   home_ = own_part(descriptor, instance_);
@@ -143,9 +143,11 @@ void Contact::met(Meeting& meeting) {
   tunnel_ = visits_.open_session(visitor_.service, meeting);
   tunnel_->on_idle = [this] {
     second_visit_.reset();
+    leaving_visit_.reset();
     settle_soon();
   };
   tunnel_->on_slow = [this] { seek_second_circuit(); };
+  tunnel_->on_clogged = [this] { leave_clogged_circuit(); };
   tunnel_->on_needs_circuit = [this] { resume(Visit::Run::kDraining); };
   tunnel_->on_promise = [this](bool given) { answered(given); };
   tunnel_->on_proof = [this](const wire::KeyProof& proof) {
@@ -227,12 +229,18 @@ void Contact::resume(Visit::Run if_draining) {
   };
   visit_->on_met = [this](Meeting& meeting) {
     home_ = own_part(*visit_->descriptor(), instance_);
-    stop_resuming();
-    tunnel_->resume(std::move(meeting.circuit), std::move(meeting.established));
+    move_to(meeting);
   };
   visit_->on_failed = [this, if_draining](const Failure& failure) {
     resume_failed(failure, failure.fault == Fault::kTimeout ? Visit::Run::kPaused : if_draining);
   };
+}
+
+void Contact::move_to(Meeting& meeting) {
+  tunnel_->resume(std::move(meeting.circuit), std::move(meeting.established));
+  second_visit_.reset();
+  leaving_visit_.reset();
+  stop_resuming();
 }
 
 void Contact::resume_failed(const Failure& failure, Visit::Run if_draining) {
@@ -252,8 +260,8 @@ void Contact::stop_resuming() {
 
 // It is a hedge, so a client makes none while its own line or the network is what is full.
 void Contact::seek_second_circuit() {
-  if (resuming_ || second_visit_ || now() < next_search_) return;
-  if (!visits_.origin().may_hedge(other(colour_of(visitor_.service)))) return;
+  if (resuming_ || second_visit_ || leaving_visit_ || now() < next_search_) return;
+  if (!visits_.origin().hedger(other(colour_of(visitor_.service))).allow()) return;
   next_search_ = now() + doubled(kFirstSearchGap, searches_++, kLongestSearchGap);
   second_visit_ = revisit(Visit::Run::kDraining);
   second_visit_->on_met = [this](Meeting& meeting) {
@@ -261,6 +269,16 @@ void Contact::seek_second_circuit() {
     tunnel_->add_circuit(std::move(meeting.circuit), std::move(meeting.established));
   };
   second_visit_->on_failed = [this](const Failure& /*failure*/) { second_visit_.reset(); };
+}
+
+// Relays drop what they hold for a circuit that closes.
+void Contact::leave_clogged_circuit() {
+  if (leaving_visit_ || !visits_.origin().roster().has_started(Capability::kSteady)) return;
+  tunnel_->allow_purges();
+  second_visit_.reset();
+  leaving_visit_ = revisit(Visit::Run::kDraining);
+  leaving_visit_->on_met = [this](Meeting& meeting) { move_to(meeting); };
+  leaving_visit_->on_failed = [this](const Failure& /*failure*/) { leaving_visit_.reset(); };
 }
 
 void Contact::settle_soon() {
@@ -311,7 +329,8 @@ void Contact::serve(Call& call) {
   if (!tunnel_->accepts_streams()) return strand(call);
   const std::uint16_t port = call.destination_.port;
   if (visits_.quick_connect() && open_port_ == port && !resuming_) return confirm(call);
-  const bool trusted = !resuming_ && !shares_ && now() - heard_ < kTrustedFor;
+  const Duration silence = now() - tunnel_->last_heard().value_or(greeted_);
+  const bool trusted = !resuming_ && !shares_ && silence < kTrustedFor;
   const Bytes request = trusted ? request_of(call) : Bytes();
   if (!request.empty()) return open(call, request);
   has_others_ ? ask(call) : open(call, {});
@@ -325,7 +344,6 @@ void Contact::ask(Call& call) {
 }
 
 void Contact::answered(bool promised) {
-  heard_ = now();
   Call* const call = asking_.front();
   asking_.pop_front();
   if (call == nullptr) return;
@@ -347,7 +365,6 @@ void Contact::open(Call& call, ByteSpan request) {
 void Contact::opened(Call& call, OpenOutcome outcome) {
   open_port_.reset();
   if (outcome == OpenOutcome::kConfirmed) {
-    heard_ = now();
     open_port_ = call.destination_.port;
     return confirm(call);
   }

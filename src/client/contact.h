@@ -54,6 +54,8 @@ class Contact {
   void resume_failed(const Failure& failure, Visit::Run if_draining);
   void stop_resuming();
   void seek_second_circuit();
+  void leave_clogged_circuit();
+  void move_to(Meeting& meeting);
   void settle_soon();
   void settle();
   void leave_superseded();
@@ -75,6 +77,8 @@ class Contact {
   std::unique_ptr<ClientTunnel> tunnel_;
   // For a session whose circuit works, but slowly.
   std::unique_ptr<Visit> second_visit_;
+  // For one that is to replace it. Unlike a resume, it goes on when the old circuit speaks.
+  std::unique_ptr<Visit> leaving_visit_;
   int searches_ = 0;
   Time next_search_{};
   // The session's instance, and its entry in the descriptor by which it was last met.
@@ -95,8 +99,7 @@ class Contact {
   std::shared_ptr<EarlyData> early_;
   // The port that the host last said was open.
   std::optional<std::uint16_t> open_port_;
-  // When the host last greeted, or confirmed an Open.
-  Time heard_{};
+  Time greeted_{};
   std::size_t calls_taken_ = 0;
   bool resuming_ = false;
   bool over_ = false;

@@ -33,7 +33,8 @@ void Fetch::look_up() {
 void Fetch::finish(LookupResult result) {
   lookup_.reset();
   if (result.outcome != LookupResult::Outcome::kFound) {
-    return on_failed({fault_of(result.outcome), visits_.trouble()});
+    const OwnPath own_path = visits_.origin().own_path(other(colour_of(service_)));
+    return on_failed({fault_of(result.outcome, own_path), visits_.trouble()});
   }
   // Another fetch may have returned while this one was under way.
   result.found = raise_floor(result.found);

@@ -45,6 +45,9 @@ Introducer::Introducer(Origin& origin, Workers& solvers, Request request)
     circuits_->lost_rendezvous(*rendezvous_.circuit);
     fail(Setback::kRendezvous);
   };
+  rendezvous_.circuit->on_late = [this](std::size_t /*position*/) {
+    if (!rendezvous_.circuit->built()) on_late(Late::kOwnPath);
+  };
   if (request_.passenger) {
     ride();
     return;
@@ -143,6 +146,11 @@ void Introducer::listen(std::unique_ptr<Circuit> to_point) {
   to_point_ = std::move(to_point);
   to_point_->on_reply = [this](ByteSpan reply) { hear(reply); };
   to_point_->on_message = [this](ByteSpan message) { hear(message); };
+  to_point_->on_late = [this](std::size_t position) {
+    if (stage_ != Stage::kSent && stage_ != Stage::kWaiting) return;
+    if (rendezvous_.circuit->built()) circuits_->prefer_rendezvous(rendezvous_.relay);
+    on_late(position + 1 < to_point_->path().size() ? Late::kOwnPath : Late::kPoint);
+  };
   to_point_->on_closed = [this] {
     circuits_->lost_connection(*to_point_);
     lose_circuit();
@@ -263,6 +271,7 @@ bool Introducer::fits_early_data(const wire::Greeting& greeting) const {
 void Introducer::meet(ByteSpan greeting) {
   auto established = handshake_ ? handshake_->finish(greeting) : std::nullopt;
   if (!established || !fits_early_data(established->greeting)) return fail(Setback::kRendezvous);
+  rendezvous_.circuit->on_late = nullptr;
   Meeting meeting{std::move(rendezvous_.circuit), std::move(*established), request_.client_key};
   close();
   on_met(meeting);

@@ -38,6 +38,11 @@ class Introducer final : public Attempt {
   Duration handicap() const override;
   void suspect() override;
 
+  // Whether the hello is on its way to the point, or there.
+  bool has_left() const {
+    return to_point_ && (to_point_->built() || to_point_->awaits_last_reply());
+  }
+
  private:
   // The only replies that are legal in each stage are those that `hear` lets through.
   enum class Stage : std::uint8_t { kSent, kWaiting, kAccepted, kQuiet };

@@ -117,6 +117,13 @@ void Points::take(const ListedPoint& point) {
   }
 }
 
+void Points::release(const ListedPoint& point) {
+  if (Point* known = find(point)) {
+    --known->under_way;
+    known->holding = false;
+  }
+}
+
 void Points::give_back(const ListedPoint& point, Setback setback, Time now) {
   Point* known = find(point);
   if (known == nullptr) return;
@@ -143,7 +150,11 @@ void Points::watch(const ListedPoint& point, std::unique_ptr<Attempt> attempt) {
 void Points::notice(const ListedPoint& point, Attempt::Notice notice, Time now) {
   Point* known = find(point);
   if (known == nullptr) return;
-  if (notice == Attempt::Notice::kBack) return mark_registered(point);
+  if (notice == Attempt::Notice::kBack) {
+    // Only once, or a point could draw one try after another.
+    if (known->failures == 1) known->rests_until = now;
+    return mark_registered(point);
+  }
   // A host whose lease has only just ended is as likely to have a successor as one that withdrew.
   if (notice == Attempt::Notice::kLapsed) return record(known->evidence, Setback::kWithdrawn, now);
   known->evidence.until = now;

@@ -34,6 +34,8 @@ class Points {
   bool has_untried_sibling(const InstanceId& instance) const;
 
   void take(const ListedPoint& point);
+  // Ends a try for a reason that has nothing to do with the point.
+  void release(const ListedPoint& point);
   // Ends a try that failed. A point that keeps failing rests for longer each time.
   void give_back(const ListedPoint& point, Setback setback, Time now);
   // Its last setback holds until `notice`. The attempt, if there is one, is kept for that long.

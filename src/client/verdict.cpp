@@ -36,7 +36,9 @@ std::optional<Time> left_all_points(const Evidence& evidence, Time now) {
 
 }  // namespace
 
-Fault fault_of(Outcome outcome) {
+Fault fault_of(Outcome outcome, OwnPath own_path) {
+  if (outcome == Outcome::kNoQuorum && own_path != OwnPath::kSound)
+    return own_path == OwnPath::kCongested ? Fault::kOverloaded : Fault::kTimeout;
   if (outcome == Outcome::kNoQuorum || outcome == Outcome::kSeatsDown) return Fault::kNoQuorum;
   return outcome == Outcome::kNotFound ? Fault::kNotFound : Fault::kBadDescriptor;
 }
@@ -91,10 +93,11 @@ Verdict verdict(const Evidence& evidence, Time now) {
     return Verdict{fault, evidence.started + (evidence.spent ? 0s : std::min(wait, kLongestVisit)),
                    evidence_since, asked_since ? std::nullopt : left};
   };
-  // For an error that rests only on silence. An earlier `overloaded` would say that nothing was
-  // sent.
+  // For an error that a full network would explain. An earlier `overloaded` would say that nothing
+  // was sent.
   const auto unanswered = [&](Duration wait, Fault fault, Time evidence_since) {
-    if (!evidence.overloaded && !evidence.was_overloaded) return after(wait, fault, evidence_since);
+    if (!evidence.overloaded && evidence.own_path != OwnPath::kCongested)
+      return after(wait, fault, evidence_since);
     Verdict refused = after(wait, Fault::kOverloaded, now);
     const Duration least = evidence.request_sent ? kLongestVisit : kErrorAfter;
     refused.due = std::max(refused.due, evidence.started + least);
@@ -102,6 +105,7 @@ Verdict verdict(const Evidence& evidence, Time now) {
   };
 
   const Duration limit = std::max(kErrorAfter, kPatiencesBeforeError * evidence.patience);
+  const Fault no_quorum = fault_of(Outcome::kNoQuorum, evidence.own_path);
 
   if (evidence.too_old) return after(0s, Fault::kUpgrade, asked);
   if (evidence.retired) return after(0s, Fault::kRetired, now);
@@ -111,7 +115,7 @@ Verdict verdict(const Evidence& evidence, Time now) {
     return after(kWaitForSuccessor, Fault::kRefused, asked);
   if (!evidence.points && lookup && lookup->outcome != Outcome::kNoQuorum) {
     const auto& why = evidence.unreadable;
-    return after(0s, why ? fault_of(*why) : fault_of(lookup->outcome), asked);
+    return after(0s, why ? fault_of(*why) : fault_of(lookup->outcome, evidence.own_path), asked);
   }
 
   // These tell of a state that lasts, and a later visit would only add to it.
@@ -121,9 +125,9 @@ Verdict verdict(const Evidence& evidence, Time now) {
   // A host cannot tell a full network from its own lack of room, and says busy for both.
   if (evidence.busy() && evidence.overloaded) return unanswered(0s, Fault::kOverloaded, now);
   if (evidence.busy()) {
-    if (evidence.resume_held) return after(kLongestVisit, Fault::kBusy, now);
+    if (evidence.resume_held) return unanswered(kLongestVisit, Fault::kBusy, now);
     const Duration woke = evidence.host_woke.value_or(evidence.started) - evidence.started;
-    return after(std::max(kBusyAfter, woke + kBacklogLasts), Fault::kBusy, now);
+    return unanswered(std::max(kBusyAfter, woke + kBacklogLasts), Fault::kBusy, now);
   }
   // A live host may be refused its circuits too, so then no lease's end counts. A visit that a
   // point holds has cost nearly all that it will, and goes on.
@@ -133,12 +137,12 @@ Verdict verdict(const Evidence& evidence, Time now) {
   if (!evidence.points) {
     const Duration wait = evidence.lookups >= 2 ? limit : kLongestVisit;
     if (evidence.unreadable) return after(wait, fault_of(*evidence.unreadable), asked);
-    return unanswered(wait, lookup ? Fault::kNoQuorum : Fault::kTimeout, asked);
+    return unanswered(wait, lookup ? no_quorum : Fault::kTimeout, asked);
   }
   if (lookup && asked_since) {
     const bool quorum = lookup->outcome == Outcome::kFound || lookup->outcome == Outcome::kNotFound;
     const Fault gone = evidence.has_others ? Fault::kRendezvousFailed : Fault::kOffline;
-    return quorum ? after(0s, gone, asked) : after(limit, Fault::kNoQuorum, asked);
+    return quorum ? after(0s, gone, asked) : unanswered(limit, no_quorum, asked);
   }
   if (evidence.deserted()) {
     // A host that has just spoken is likelier to be behind a slow line than dead.
@@ -147,7 +151,7 @@ Verdict verdict(const Evidence& evidence, Time now) {
     if (evidence.any_said(Setback::kSlow)) wait = std::max(wait, kWaitForSlowHost);
     // The answer will soon be `offline`, which says more.
     if (evidence.all_at_least(Setback::kLapsing)) wait = std::max(wait, kWaitForShortLease);
-    return after(wait, Fault::kTimeout, std::max(asked, evidence.last_poll));
+    return unanswered(wait, Fault::kTimeout, std::max(asked, evidence.last_poll));
   }
   // A service that answers is not looked up again, so the last attempt is the newest evidence.
   if (evidence.rendezvous_failed)

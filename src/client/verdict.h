@@ -1,5 +1,6 @@
 #pragma once
 
+#include "circuit/own_path.h"
 #include "directory/search.h"
 #include "proxy/failure.h"
 
@@ -60,8 +61,8 @@ struct Evidence {
   bool has_others = false;
   // Relays are refusing this client's circuits.
   bool overloaded = false;
-  // They have done so since this visit had its turn, which explains any silence.
-  bool was_overloaded = false;
+  // The worst that it has been, but for while this visit awaited its turn.
+  OwnPath own_path = OwnPath::kSound;
 
   struct Lookup {
     LookupResult::Outcome outcome = LookupResult::Outcome::kNoQuorum;
@@ -135,6 +136,6 @@ inline constexpr Duration kWaitForShortLease = wire::kLongestShortLease + 2s;
 Verdict verdict(const Evidence& evidence, Time now);
 
 // For a lookup that found nothing.
-Fault fault_of(LookupResult::Outcome outcome);
+Fault fault_of(LookupResult::Outcome outcome, OwnPath own_path);
 
 }  // namespace lh

@@ -10,13 +10,8 @@ namespace {
 
 using Outcome = LookupResult::Outcome;
 
-// One slow step is usually just slow, so the first hedge is single. Two in a row mean that relays
-// have failed, when most whole attempts cross one of them.
-constexpr std::array kHedgesInRound{1, 3, 4, 4, 4, 2, 1};
-// Beyond these, hedges go by the clock. On quick links they would otherwise spend every attempt
-// before a host that has lost its guard has had time to notice.
-constexpr int kQuickHedges = 14;
-constexpr Duration kSlowHedgeGap = 1s;
+// When a point or its host is called late, which is often the fault of several at once.
+constexpr int kAttemptsAfterSignal = 2;
 // Failures that come quickly must not spend the attempts before a host has had time to recover.
 constexpr int kQuickAttempts = 24;
 constexpr Duration kSlowAttemptGap = 750ms;
@@ -51,6 +46,11 @@ Visit::Visit(Scheduler& scheduler, Random& random, std::unique_ptr<VisitPort> po
       evidence_{.started = scheduler.now()},
       lookup_timer_(scheduler),
       attempt_timer_(scheduler),
+      step_(port_->hedger(), {.can_hedge = [this] { return can_launch(); },
+                              .hedge = [this] { ++progress_.hedges, launch(); },
+                              .suspect = [this] { return suspect(); },
+                              .widens = [this] { return !busy_; },
+                              .on_round = [this](bool hedged) { end_round(hedged); }}),
       review_timer_(scheduler) {
   review_timer_.start(kBusyAfter, [this] { review(); });
   scheduler_.defer(lifetime_.guard([this] { queue(); }));
@@ -75,6 +75,7 @@ void Visit::queue() {
 void Visit::turn_back() {
   lookup_timer_.stop();
   attempt_timer_.stop();
+  step_.stop();
   ride_timer_.stop();
   ride_.reset();
   tries_.clear();
@@ -104,6 +105,9 @@ void Visit::ride() {
   ride_->on_busy = drop;
   ride_->on_refused = drop;
   ride_->on_failed = drop;
+  ride_->on_late = [this](Attempt::Late /*late*/) {
+    if (ride_timer_.running() && port_->hedger().allow()) go_on_without_ride();
+  };
   ride_->on_met = [this, drop](Meeting& meeting) {
     // Only the instance that serves alone has points at seats.
     const auto best = instances_in(*descriptor_);
@@ -279,6 +283,7 @@ void Visit::watch(Try& entry) {
     entry.due = scheduler_.now();
     plan();
   };
+  attempt.on_late = [this, &entry](Attempt::Late late) { heed_signal(entry, late); };
   attempt.on_busy = [this, &entry](const wire::IntroBusy& busy) { pay(entry, busy); };
   attempt.on_resent = [this, &entry] { await_point(entry); };
   attempt.on_refused = [this, &entry](const wire::Refusal& refusal) { refused(entry, refusal); };
@@ -309,7 +314,7 @@ void Visit::await_greeting(Try& entry, bool crowded) {
   entry.sent = std::min(entry.sent, scheduler_.now());
   const Duration in_queue =
       points_.has_untried_sibling(entry.instance) ? kPatienceBesideSibling : kPatienceWhenBusy;
-  if (entry.payments == 0)
+  if (entry.payments == 0 && !entry.late)
     entry.due = entry.sent + (busy_ || crowded ? patience + in_queue : patience);
   entry.reached_point = true;
   points_.mark_registered(entry.point);
@@ -414,11 +419,9 @@ void Visit::replace(Try& entry) {
 // Sets the timer for the next attempt: when a point wakes, or when all under way are overdue.
 void Visit::plan() {
   attempt_timer_.stop();
+  step_.stop();
   if (progress_.attempts >= kMostAttempts) return;
-  if (!tries_.empty()) {
-    const Time due = std::ranges::max_element(tries_, {}, &Try::due)->due;
-    return attempt_timer_.start_at(due, [this] { hedge(); });
-  }
+  if (!tries_.empty()) return step_.expect_at(std::ranges::max_element(tries_, {}, &Try::due)->due);
   if (const auto wake = points_.next_wake()) {
     attempt_timer_.start_at(std::max(*wake, next_attempt()), [this] {
       launch();
@@ -427,27 +430,39 @@ void Visit::plan() {
   }
 }
 
-bool Visit::may_hedge() {
-  return progress_.hedges < kQuickHedges + elapsed() / kSlowHedgeGap && can_launch() &&
-         port_->may_hedge();
-}
-
-void Visit::hedge() {
+bool Visit::suspect() {
   for (Try& entry : tries_) {
     if (!std::exchange(entry.suspected, true) && !busy_) entry.attempt->suspect();
   }
-  const auto round = std::min<std::size_t>(rounds_, kHedgesInRound.size() - 1);
-  const int wanted = busy_ ? 1 : kHedgesInRound[round];
-  int started = 0;
-  for (; started < wanted && may_hedge(); ++started, ++progress_.hedges) launch();
-  if (started == 0) {
-    return attempt_timer_.start(busy_ ? kPatienceWhenBusy : port_->patience(kToPoint),
-                                [this] { hedge(); });
+  return true;
+}
+
+void Visit::end_round(bool hedged) {
+  if (!hedged) {
+    if (busy_) step_.expect(kPatienceWhenBusy);
+    return;
   }
-  ++rounds_;
   if (!busy_) {
     ++setbacks_;
     look_again();
+  }
+  plan();
+}
+
+void Visit::heed_signal(Try& entry, Attempt::Late late) {
+  if (busy_ || entry.accepted) return;
+  const Time now = scheduler_.now();
+  if (late == Attempt::Late::kOwnPath) {
+    // Even if it went on, the session would cross a slow relay.
+    points_.release(entry.point);
+    if (step_.hedge_now() == 0) return points_.take(entry.point);
+    std::erase_if(tries_, [&](const Try& other) { return &other == &entry; });
+    return plan();
+  }
+  entry.late = entry.suspected = true;
+  entry.due = now;
+  auto live = std::ranges::count_if(tries_, [now](const Try& other) { return other.due > now; });
+  while (live++ < kAttemptsAfterSignal && points_.best(now, true) && step_.hedge_now() > 0) {
   }
   plan();
 }

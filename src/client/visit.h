@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "circuit/hedger.h"
 #include "client/attempt.h"
 #include "client/points.h"
 #include "directory/lookup.h"
@@ -28,9 +29,10 @@ class VisitPort {
   virtual Duration patience(double round_trips) = 0;
   // See Pace::measured_patience.
   virtual Duration measured_patience(double round_trips) { return patience(round_trips); }
-  virtual bool may_hedge() = 0;
+  virtual Hedger& hedger() = 0;
   // Whether relays are refusing this client's circuits for lack of time.
   virtual bool overloaded() = 0;
+  virtual OwnPath own_path() = 0;
   // Whether they are refusing them, or keep them waiting.
   virtual bool strained() = 0;
   // Whether the roster has been without that relay for longer than any lease lasts.
@@ -129,6 +131,8 @@ class Visit {
     bool accepted = false;
     int payments = 0;
     bool suspected = false;
+    // A hop has said that its point or its host is late.
+    bool late = false;
     Timer expiry;
   };
 
@@ -162,8 +166,9 @@ class Visit {
   void lose(Try& entry, Setback setback);
   void replace(Try& entry);
   void plan();
-  bool may_hedge();
-  void hedge();
+  bool suspect();
+  void end_round(bool hedged);
+  void heed_signal(Try& entry, Attempt::Late late);
 
   void note_busy(const ListedPoint& point, Duration retry_after);
   const Evidence& evidence();
@@ -197,7 +202,6 @@ class Visit {
   std::list<Try> tries_;
   // Failed attempts and rounds of hedges.
   int setbacks_ = 0;
-  int rounds_ = 0;
   // How often it has left a busy instance for another.
   int spills_ = 0;
   // An attempt failed while the network was strained.
@@ -208,7 +212,9 @@ class Visit {
   // While it runs, the ride's greeting is expected and nothing else is tried.
   Timer ride_timer_{scheduler_};
   Timer lookup_timer_;
+  // For when a point wakes, while no attempt is under way.
   Timer attempt_timer_;
+  Hedger::Step step_;
   Timer review_timer_;
   Lifetime lifetime_;
 };

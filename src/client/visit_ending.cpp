@@ -22,7 +22,7 @@ const Evidence& Visit::evidence() {
   if (evidence_.points && evidence_.points->empty() && !descriptor_->contents()->instances.empty())
     evidence_.points->push_back({Setback::kWithdrawn, evidence_.started, Time::max()});
   evidence_.overloaded = port_->overloaded();
-  evidence_.was_overloaded |= evidence_.overloaded && !evidence_.queued;
+  if (!evidence_.queued) evidence_.own_path = std::max(evidence_.own_path, port_->own_path());
   evidence_.patience = std::max(evidence_.patience, port_->measured_patience(kToPoint));
   evidence_.held = ride_timer_.running() || std::ranges::any_of(tries_, &Try::reached_point);
   const auto awaited = [](const Try& it) { return it.reached_point && it.expiry.running(); };
@@ -43,6 +43,7 @@ void Visit::review() {
 void Visit::stop() {
   lookup_timer_.stop();
   attempt_timer_.stop();
+  step_.stop();
   review_timer_.stop();
   ride_timer_.stop();
   ride_.reset();

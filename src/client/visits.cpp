@@ -81,9 +81,10 @@ class Visits::Port final : public VisitPort {
   Duration measured_patience(double round_trips) override {
     return visits_.origin_.measured_patience(colour(), round_trips);
   }
-  bool may_hedge() override { return visits_.origin_.may_hedge(colour()); }
+  Hedger& hedger() override { return visits_.origin_.hedger(colour()); }
   bool strained() override { return visits_.origin_.strained(colour()); }
   bool overloaded() override { return visits_.origin_.overloaded(colour()); }
+  OwnPath own_path() override { return visits_.origin_.own_path(colour()); }
   bool has_left(const NodeId& relay) override {
     const RelayInfo* listed = visits_.origin_.settled().find(relay);
     const WallTime long_ago = visits_.origin_.roster().now() -
@@ -269,9 +270,13 @@ std::shared_ptr<Offered> Visits::offered_to(const Visitor& visitor, bool resumin
 }
 
 std::unique_ptr<ClientTunnel> Visits::open_session(const ServiceKey& service, Meeting& meeting) {
+  // A session doubles its guess before it resumes, which is allowance enough for a crowd's queues.
+  const Colour colour = other(colour_of(service));
+  const Duration guess = origin_.roster().has_started(Capability::kSteady)
+                             ? origin_.measured_patience(colour, kToService)
+                             : origin_.patience(colour, kToService);
   return std::make_unique<ClientTunnel>(origin_.loop(), budget_, std::move(meeting.circuit),
-                                        std::move(meeting.established),
-                                        origin_.patience(other(colour_of(service)), kToService));
+                                        std::move(meeting.established), guess);
 }
 
 std::optional<HostKey> Visits::proven_key(const Visitor& visitor, const wire::KeyProof& proof,
@@ -308,7 +313,7 @@ std::unique_ptr<Lookup> Visits::look_up(Lookup::Request request, Origin::StemSou
   const bool reserves = !request.needs_quorum();
   request.patience = origin_.patience(colour, kToDirectory + (reserves ? 1 : 0));
   request.in_crowd = origin_.in_crowd();
-  request.may_hedge = [this, colour] { return origin_.may_hedge(colour); };
+  request.may_hedge = [this, colour] { return origin_.hedger(colour).allow(); };
   auto courier = passenger ? std::make_unique<StemCourier>(origin_, colour, std::move(stems),
                                                            std::move(passenger))
                            : origin_.courier(colour, std::move(stems));

@@ -3,20 +3,16 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <cstdlib>
 
 #include "base/error.h"
-#include "linux/system_loop.h"
+#include "system/system_loop.h"
+#include "system/this_process.h"
 
 namespace lh {
 namespace {
 
-// The XDG specification says to ignore a relative path. Empty if there is no home either.
-Path xdg_path(const char* variable, std::string_view under_home, std::string_view name) {
-  const char* chosen = secure_getenv(variable);
-  if (chosen != nullptr && Path(chosen).is_absolute()) return Path(chosen) / "lanternhouse" / name;
-  const char* home = secure_getenv("HOME");
-  return home != nullptr ? Path(home) / under_home / "lanternhouse" / name : Path();
+Path own_place(const Path& home, std::string_view name) {
+  return home.empty() ? Path() : home / "lanternhouse" / name;
 }
 
 Setting checked_config(const Setting& flags, const std::vector<Option>& options) {
@@ -86,9 +82,7 @@ bool Arguments::needs_restart(const std::vector<std::string_view>& changeable) c
   return first_change(reread(), changeable) != nullptr;
 }
 
-Path default_state(std::string_view role) {
-  return xdg_path("XDG_STATE_HOME", ".local/state", role);
-}
+Path default_state(std::string_view role) { return own_place(state_home(), role); }
 
 std::vector<Option> common_options() {
   return {{"config", "FILE", "A TOML file of these options; flags override it"},
@@ -99,15 +93,21 @@ Option state_option(std::string_view role) {
   return {.name = "state",
           .placeholder = "DIR",
           .help = fmt::format("The {}'s state folder", role),
-          .fallback = default_state(role),
+          .fallback = default_state(role).string(),
           .required = true};
 }
 
 Option network_option() {
+  const Path own = own_place(config_home(), "network.toml");
+  // A file of the user's that cannot be read is an error, and no reason to join another network.
+  std::error_code unknown;
+  const bool lacks_own =
+      symlink_status(own, unknown).type() == std::filesystem::file_type::not_found;
+  const bool is_built_in = lacks_own && exists(built_in_network(), unknown);
   return {.name = "network",
           .placeholder = "FILE",
           .help = "The file that names the network's authorities",
-          .fallback = xdg_path("XDG_CONFIG_HOME", ".config", "network.toml"),
+          .fallback = (is_built_in ? built_in_network() : own).string(),
           .required = true};
 }
 

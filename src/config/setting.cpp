@@ -1,18 +1,17 @@
 #include "config/setting.h"
 
 #include <fmt/format.h>
-#include <pwd.h>
 
 #include <algorithm>
 #include <charconv>
 #include <cmath>
-#include <cstdlib>
 #include <map>
 #include <memory>
 
 #include "base/error.h"
 #include "crypto/text.h"
 #include "roster/toml.h"
+#include "system/this_process.h"
 
 namespace lh {
 namespace {
@@ -135,8 +134,8 @@ std::uint64_t Setting::rate() const {
 
 Path Setting::path() const {
   if (text().empty()) fail("the path is empty");
-  const char* home = secure_getenv("HOME");
-  if (text().starts_with("~/") && home != nullptr) return Path(home) / text().substr(2);
+  const Path home = home_folder();
+  if (text().starts_with("~/") && !home.empty()) return home / text().substr(2);
   return absolute(folder / text());
 }
 
@@ -170,8 +169,7 @@ std::optional<HostName> Setting::host_name() const {
 
 std::uint32_t Setting::user() const {
   const std::string typed(trimmed(text()));
-  // NOLINTNEXTLINE(concurrency-mt-unsafe): settings are read before there are threads.
-  if (const passwd* entry = getpwnam(typed.c_str())) return entry->pw_uid;
+  if (const auto user = user_named(typed)) return *user;
   if (typed.find_first_not_of("0123456789") != std::string::npos) fail("there is no such user");
   return static_cast<std::uint32_t>(number(0, UINT32_MAX - 1));
 }

@@ -1,6 +1,5 @@
 #include "control/ask.h"
 
-#include <fcntl.h>
 #include <fmt/core.h>
 
 #include <nlohmann/json.hpp>
@@ -9,9 +8,10 @@
 #include "base/error.h"
 #include "base/output.h"
 #include "control/answer.h"
-#include "linux/descriptor_passing.h"
-#include "linux/state_folder.h"
-#include "linux/system_socket.h"
+#include "system/descriptor_passing.h"
+#include "system/descriptors.h"
+#include "system/sockets.h"
+#include "system/state_folder.h"
 
 namespace lh {
 namespace {
@@ -28,7 +28,7 @@ Question::Question(SystemLoop& loop, Path state, const Json& request, Duration p
 
 void Question::begin(std::error_code error) {
   if (!error) return write();
-  if (error.value() == ENOENT || error.value() == ECONNREFUSED) {
+  if (error == std::errc::no_such_file_or_directory || error == std::errc::connection_refused) {
     return fail("not_running", "no daemon is running in {}");
   }
   fail("failed", "cannot ask the daemon in {}: " + error.message());
@@ -75,7 +75,7 @@ void Question::fail(std::string_view error, const std::string& format) {
 }
 
 FileDescriptor Question::take_connection() {
-  return FileDescriptor(fcntl(descriptor_of(*std::exchange(socket_, nullptr)), F_DUPFD_CLOEXEC, 0));
+  return copy_descriptor(descriptor_of(*std::exchange(socket_, nullptr)));
 }
 
 Json Question::await(SystemLoop& loop) {

@@ -3,7 +3,7 @@
 #include "base/file_descriptor.h"
 #include "base/json.h"
 #include "config/arguments.h"
-#include "linux/system_loop.h"
+#include "system/system_loop.h"
 
 // The asking side of the control socket.
 namespace lh {

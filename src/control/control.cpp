@@ -6,8 +6,8 @@
 
 #include "base/error.h"
 #include "control/answer.h"
-#include "linux/descriptor_passing.h"
-#include "linux/system_socket.h"
+#include "system/descriptor_passing.h"
+#include "system/sockets.h"
 
 namespace lh {
 namespace {
@@ -64,10 +64,10 @@ class ControlConnection : public std::enable_shared_from_this<ControlConnection>
     say(failure(error, message));
   }
 
-  void end_disallowed(const Json& value) {
+  void end_waiting(const ControlServer::CommandTest& ends, const Json& value) {
     for (auto next = waiting_.begin(); next != waiting_.end();) {
       const auto& [number, request] = *next++;
-      if (!server_.allows(request.command)) answer(number, value);
+      if (ends(request.command)) answer(number, value);
     }
   }
 
@@ -276,7 +276,11 @@ void ControlServer::allow_only(std::vector<std::string> commands, const Json& re
 void ControlServer::allow_all() { refusal_.reset(); }
 
 void ControlServer::end_disallowed(const Json& answer) {
-  for (const auto& [key, connection] : connections_) connection->end_disallowed(answer);
+  end_waiting([this](const std::string& command) { return !allows(command); }, answer);
+}
+
+void ControlServer::end_waiting(const CommandTest& ends, const Json& answer) {
+  for (const auto& [key, connection] : connections_) connection->end_waiting(ends, answer);
 }
 
 bool ControlServer::allows(const std::string& command) const {

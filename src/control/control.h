@@ -3,7 +3,7 @@
 #include <map>
 
 #include "base/json.h"
-#include "linux/system_loop.h"
+#include "system/system_loop.h"
 
 // The control socket. A request is one line of JSON, {"command": NAME, ...}, and gets one line in
 // answer. One with an "id" gets that back, and holds up no later request; one without is answered
@@ -62,6 +62,9 @@ class ControlServer {
   void allow_all();
   // Gives that answer to the requests under way that would now be refused.
   void end_disallowed(const Json& answer);
+  // The same, for those whose command passes that test.
+  using CommandTest = std::function<bool(const std::string&)>;
+  void end_waiting(const CommandTest& ends, const Json& answer);
 
   // A request with any field but these, "command" and "id" is refused.
   void handle(const std::string& command, std::vector<std::string> fields, Handler handler);

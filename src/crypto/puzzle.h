@@ -8,7 +8,7 @@ namespace lh::puzzle {
 
 // Effort 0 is free. Effort e takes 2^e tries on average; a try takes about 0.1 ms.
 using Effort = std::uint8_t;
-inline constexpr Effort kMaxEffort = 20;
+inline constexpr Effort kMaxEffort = 22;
 
 struct Solution {
   Effort effort = 0;

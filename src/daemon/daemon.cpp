@@ -1,7 +1,5 @@
 #include "daemon/daemon.h"
 
-#include <malloc.h>
-#include <sys/resource.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -11,17 +9,9 @@
 
 #include "base/error.h"
 #include "base/log.h"
-#include "linux/process.h"
-#include "linux/system_loop.h"
+#include "system/system_loop.h"
 
 namespace lh {
-
-void raise_open_file_limit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
 
 namespace {
 
@@ -33,12 +23,9 @@ constexpr Duration kStopAfterDrain = 30s;
 
 // No file is named, since a client's may be named after services.
 void warn_of_open_keys(const Path& state) {
-  using std::filesystem::perms;
   std::error_code ignored;
   for (const auto& key : std::filesystem::directory_iterator(state / "keys", ignored)) {
-    if ((key.status(ignored).permissions() & (perms::group_read | perms::others_read)) ==
-        perms::none)
-      continue;
+    if (!is_open_to_others(key)) continue;
     return log::warning("other users may be able to read a key; run: chmod -R go= {}",
                         state.string());
   }
@@ -66,7 +53,7 @@ Daemon::Daemon(const Arguments& arguments, std::string role, std::optional<Folde
   raise_open_file_limit();
   loop_.on_signal(SIGTERM, [this] { stop(); });
   loop_.on_signal(SIGINT, [this] { stop(); });
-  loop_.on_signal(SIGHUP, [this] { on_hang_up_(); });
+  loop_.on_signal(kHangUp, [this] { on_hang_up_(); });
   trim(kTrimGap);
   // Starts the disk's thread, which the limit on processes may not allow later.
   loop_.on_disk_thread([] {}, [] {});
@@ -104,7 +91,7 @@ void Daemon::print(std::string_view line) { output_.write(fmt::format("{}\n", li
 void Daemon::watch_disk() { disk_.emplace(loop_, state_.rewrite_version()); }
 
 void Daemon::end_with_terminal() {
-  on_hang_up_ = [this, ignored = is_ignored(SIGHUP)] {
+  on_hang_up_ = [this, ignored = is_ignored(kHangUp)] {
     if (!ignored) stop();
   };
 }
@@ -129,7 +116,7 @@ Json Daemon::completed(const Json& of_role) const {
 // The allocator would keep the most that was ever in use, and bursts raise that for days.
 void Daemon::trim(Duration delay) {
   trim_.start_deferrable(delay, [this] {
-    malloc_trim(0);
+    release_free_memory();
     trim(kTrimGap);
   });
 }

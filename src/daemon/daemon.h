@@ -9,12 +9,11 @@
 #include "daemon/disk_probe.h"
 #include "daemon/line_writer.h"
 #include "daemon/service_manager.h"
-#include "linux/state_folder.h"
-#include "linux/system_loop.h"
+#include "system/state_folder.h"
+#include "system/system_loop.h"
+#include "system/this_process.h"
 
 namespace lh {
-
-void raise_open_file_limit();
 
 // What every long-running command shares: the state folder, the loop, signals and the control
 // socket. Check the settings first, so that a mistake leaves nothing behind.

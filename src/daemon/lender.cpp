@@ -174,7 +174,12 @@ void Lender::leave(const Reply& borrower) {
   const int pid = *std::exchange(borrower_, std::nullopt);
   loan_.renew();
   log::info("process {} has taken this host's place; finishing its streams", pid);
-  refuse_changes(fmt::format("process {} has taken this host's place", pid));
+  const std::string why = fmt::format("process {} has taken this host's place", pid);
+  refuse_changes(why);
+  // These two may be repeated, so their commands ask the successor to finish them.
+  daemon_.control().end_waiting(
+      [](const std::string& command) { return command == "revoke" || command == "allow"; },
+      failure(kBeingReplaced, why));
   last_requests_.start(kLastRequests,
                        [this, borrower] { daemon_.control().close_all_but(borrower); });
   on_replaced();

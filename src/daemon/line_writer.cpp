@@ -1,33 +1,21 @@
 #include "daemon/line_writer.h"
 
-#include <fcntl.h>
 #include <fmt/core.h>
-#include <poll.h>
-#include <unistd.h>
 
 #include <condition_variable>
-#include <csignal>
 #include <mutex>
 #include <thread>
 #include <utility>
 
 #include "base/time.h"
+#include "system/descriptors.h"
+#include "system/this_process.h"
 
 namespace lh {
 namespace {
 
 constexpr std::size_t kMostUnread = std::size_t{4} << 20;
 constexpr Duration kLastWait = 1s;
-
-// Gives up on a reader that has gone.
-void write_all(int descriptor, std::string_view text) {
-  while (!text.empty()) {
-    const ssize_t size = ::write(descriptor, text.data(), text.size());
-    pollfd room{descriptor, POLLOUT, 0};
-    if (size < 0 && (errno != EAGAIN || poll(&room, 1, -1) < 0)) return;
-    text.remove_prefix(std::max<ssize_t>(size, 0));
-  }
-}
 
 }  // namespace
 
@@ -63,9 +51,7 @@ LineWriter::LineWriter(int descriptor) : state_(std::make_shared<State>()) {
 LineWriter::~LineWriter() {
   std::unique_lock lock(state_->mutex);
   if (state_->drained.wait_for(lock, kLastWait, [this] { return !state_->draining; })) return;
-  const int nowhere = open("/dev/null", O_WRONLY | O_CLOEXEC);
-  dup2(nowhere, state_->descriptor);
-  close(nowhere);
+  discard_output(state_->descriptor);
 }
 
 void LineWriter::write(std::string_view line) {
@@ -76,18 +62,12 @@ void LineWriter::write(std::string_view line) {
     ++state_->dropped;
   }
   if (state_->draining) return;
-  // Signals are for the loop, and a thread is born with its parent's mask.
-  sigset_t all;
-  sigset_t before;
-  sigfillset(&all);
-  pthread_sigmask(SIG_BLOCK, &all, &before);
   try {
-    std::thread([state = state_] { state->drain(); }).detach();
+    without_signals([this] { std::thread([state = state_] { state->drain(); }).detach(); });
     state_->draining = true;
   } catch (const std::system_error&) {
     // The next line tries again.
   }
-  pthread_sigmask(SIG_SETMASK, &before, nullptr);
 }
 
 }  // namespace lh

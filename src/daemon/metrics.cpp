@@ -78,6 +78,7 @@ constexpr auto kOfAuthority = std::to_array<Metric>({
     {"relays", "network_relays", "Relays that are listed"},
     {"relays_up", "network_relays_up", "Of those, relays that are up"},
     {"motions", "authority_votes_waiting", "Its own votes that are not yet carried"},
+    {"out_of_touch", "authority_out_of_touch", "Other authorities that it does not hear"},
     {"relays_measured", "network_relays_measured", "Relays that are up and have been measured"},
     {"versions", "network_releases", "Relays that are up, by release", "version"},
     {"capacity", "network_capacity_bytes_per_second", "The weight of the relays that are up",

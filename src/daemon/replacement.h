@@ -3,10 +3,10 @@
 #include <nlohmann/json.hpp>
 
 #include "daemon/lender_link.h"
-#include "linux/state_folder.h"
-#include "linux/system_loop.h"
 #include "linux/watchdog.h"
 #include "service/host.h"
+#include "system/state_folder.h"
+#include "system/system_loop.h"
 
 // The new process's side of `serve --replace`. See docs/protocol/replace.md.
 namespace lh {

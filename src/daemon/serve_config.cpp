@@ -14,7 +14,6 @@
 namespace lh {
 namespace {
 
-constexpr std::string_view kUnixPrefix = "unix:";
 constexpr std::size_t kMostNamedPorts = 20;
 constexpr std::size_t kLongestPath = 2000;
 constexpr std::size_t kMostDials = 4096;
@@ -133,13 +132,6 @@ DhPublic read_client_key(const Setting& setting) {
   return *key;
 }
 
-Secret read_secret(const Setting& setting) {
-  Secret secret;
-  if (!from_hex(trimmed(setting.text()), secret.bytes))
-    setting.fail("must be 64 hexadecimal digits");
-  return secret;
-}
-
 ServiceConfig read_service(const Setting& table, bool shared) {
   ServiceConfig config = read_options(table, read_name(table["name"]), shared);
   const Setting& ports = table["ports"];
@@ -149,24 +141,6 @@ ServiceConfig read_service(const Setting& table, bool shared) {
   }
   if (const Setting* address = table.find("address")) config.address = read_address(*address);
   return config;
-}
-
-SocketAddress read_socket(const Setting& setting) {
-  const std::string_view text = trimmed(setting.text());
-  if (setting.word().starts_with(kUnixPrefix)) {
-    const std::string_view path = trimmed(text.substr(kUnixPrefix.size()));
-    if (path.empty()) setting.fail("'unix:' needs the path of a socket after it");
-    return setting.part(path).path();
-  }
-  if (text.starts_with('/')) setting.fail("write a Unix socket as unix:PATH");
-  const Endpoint endpoint = setting.endpoint();
-  if (endpoint.port == 0) setting.fail("a backend's port cannot be 0");
-  return endpoint;
-}
-
-Option framed_option() {
-  return {"framed", "", "Allow unix:, since the protocol in use marks where messages end",
-          Option::kSwitch};
 }
 
 Option health_option() {
@@ -183,6 +157,11 @@ Option max_dials_option() {
 
 Option shared_option() {
   return {"shared", "", "Serve beside every other host that has the same keys and says so too",
+          Option::kSwitch};
+}
+
+Option pin_third_hop_option() {
+  return {"pin-third-hop", "", "Make circuits a hop longer, and the guard harder to discover",
           Option::kSwitch};
 }
 

@@ -9,7 +9,7 @@
 #include "control/answer.h"
 #include "crypto/client_key_text.h"
 #include "crypto/key_file.h"
-#include "daemon/serve_config.h"
+#include "daemon/setting_values.h"
 #include "door/borrowed_numbers.h"
 #include "wire/codec.h"
 

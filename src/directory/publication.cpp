@@ -357,15 +357,25 @@ void Publication::audit(Haste haste) {
 }
 
 // A large toll is paid only when two directories ask it, or there is no quorum without the one
-// that does. So one alone cannot wear a host out.
+// that does. So one alone cannot wear a host out. The largest, which take minutes, are paid only
+// if no lower one would make a quorum.
 void Publication::pay_tolls() {
+  if (std::ranges::none_of(holders_, &Holder::toll)) return;
   const bool needed = !acknowledgement_ && working_seats() < seating_.write_quorum();
+  const puzzle::Effort highest = highest_toll(toll_stage(context_.rings.view()));
   puzzle::Effort effort = 0;
   for (const Holder& one : holders_) {
     const auto asking = std::ranges::count_if(
         holders_, [&](const Holder& other) { return other.toll >= one.toll; });
     const bool fair = asking > 1 || (needed && seating_.has(one.id));
-    if (one.toll <= (fair ? kHighestToll : kSmallToll)) effort = std::max(effort, one.toll);
+    const auto cheaper = std::ranges::count_if(holders_, [&](const Holder& other) {
+      return other.toll > 0 && other.toll < one.toll && seating_.has(other.id);
+    });
+    const bool vital =
+        needed && seating_.has(one.id) &&
+        working_seats() + static_cast<std::size_t>(cheaper) < seating_.write_quorum();
+    const puzzle::Effort most = vital ? highest : fair ? kLegacyToll : kSmallToll;
+    if (one.toll <= most) effort = std::max(effort, one.toll);
   }
   if (effort <= (payer_ ? payer_->effort() : 0)) return;
   payer_ = std::make_unique<TollPayer>(context_.scheduler, context_.next_slice,
@@ -501,7 +511,7 @@ std::string Publication::trouble() const {
   const auto refusing = std::ranges::find_if(
       holders_, [this](const Holder& one) { return one.declined && seating_.has(one.id); });
   if (refusing != holders_.end()) why += fmt::format("; one {}", describe(*refusing->declined));
-  if (payer_ && !payer_->solution()) why += "; some are filling up, and ask for work";
+  if (toll() > 0) why += "; some are filling up, and ask for work";
   return why;
 }
 

@@ -90,6 +90,8 @@ class Publication {
   bool under_way() const;
   // Empty while a quorum is known to hold it, and it is acknowledged.
   std::string trouble() const;
+  // The effort that it is working on, or 0.
+  puzzle::Effort toll() const { return payer_ && !payer_->solution() ? payer_->effort() : 0; }
 
  private:
   struct Holder {

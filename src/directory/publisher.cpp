@@ -313,6 +313,9 @@ std::vector<Acknowledgement> Publisher::acknowledgements() const {
 
 Publisher::Status Publisher::status() const {
   Status status{current_period()};
+  for (const auto& [period, volume] : volumes_) {
+    if (volume.publication) status.toll = std::max(status.toll, volume.publication->toll());
+  }
   const auto found = status.period ? volumes_.find(*status.period) : volumes_.end();
   if (!contents_ || found == volumes_.end()) {
     status.trouble = contents_ ? "the network has no directories yet" : "it is not publishing";

@@ -42,6 +42,8 @@ class Publisher {
     std::string trouble;
     // The only reason is that they have not had the time.
     bool under_way = false;
+    // The highest that it is working on, for any period.
+    puzzle::Effort toll = 0;
     bool operator==(const Status&) const = default;
   };
 

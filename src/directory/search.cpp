@@ -63,8 +63,8 @@ Search::Tally Search::tally() {
     const Asked& asked = entry(seat.id);
     const bool counts = asked.standing && this->counts(*asked.standing);
     if (counts) ++tally.votes;
-    if (asked.waiting) ++tally.waiting;
-    const bool tried = asked.tries > (asked.waiting ? 1 : 0);
+    if (asked.waiting()) ++tally.waiting;
+    const bool tried = asked.tries > (asked.waiting() ? 1 : 0);
     if (asked.standing) ++tally.answered;
     if (!tried && !context_.rings.is_down(seat.id)) ++tally.hopeful;
     tally.roster_behind |=
@@ -77,13 +77,15 @@ Time Search::step() {
   if (result_) return Time::max();
   RosterRings& rings = context_.rings;
   if (auto current = rings.locate(ring(), key_)) seating_ = std::move(*current);
-  if (telling_) return tell_seats();
+  if (phase_ == Phase::kTelling) return tell_seats();
   const Tally before = tally();
   if (before.votes >= quorum()) {
     const bool replayed = best_ && rings.may_be_replayed(ring().period, best_->revision);
     const bool found = !replayed && (hint() != nullptr || shown_below_floor_);
-    telling_ = found && best_ && persistent();
-    if (telling_) return tell_seats();
+    if (found && best_ && persistent()) {
+      phase_ = Phase::kTelling;
+      return tell_seats();
+    }
     const bool may_be_lost = floor() != nullptr || rings.view().redrawn(ring().period);
     end(found         ? LookupResult::Outcome::kFound
         : may_be_lost ? LookupResult::Outcome::kNoQuorum
@@ -116,7 +118,7 @@ Time Search::step() {
   // A service turns to the spare holders only if fewer than k seats take its descriptor.
   if (desperate_ && before.answered + (now < very_slow ? before.hopeful : 0) < seating_.k)
     ask_spares();
-  first_step_ = false;
+  phase_ = Phase::kAsking;
   // Seats that cannot be reached may have been replaced, though not all in the time of one rest.
   const bool may_be_gone =
       troubled && desperate_ && (persistent() || !rings.view().time_confirmed());
@@ -193,7 +195,7 @@ void Search::ask_spares() {
   for (const NodeId& spare : context_.rings.spares(seating_.arc)) {
     Asked& asked = entry(spare);
     if (asked.tries == 0) ask(asked);
-    if ((asked.waiting || asked.standing) && ++hopeful == seating_.k) break;
+    if ((asked.waiting() || asked.standing) && ++hopeful == seating_.k) break;
   }
 }
 
@@ -213,7 +215,7 @@ Time Search::ask_seats(Tally tally, bool all) {
   Time wake = Time::max();
   for (const NodeId& seat : seats_in_turn()) {
     Asked& asked = entry(seat);
-    if (asked.waiting || asked.lied || (asked.tries >= kMostTries && !persistent())) continue;
+    if (asked.waiting() || asked.lied() || (asked.tries >= kMostTries && !persistent())) continue;
     // A seat that lags behind the roster soon has it. One that is catching up may take seconds, or
     // for ever, which only a fetch waits for.
     const auto& standing = asked.standing;
@@ -238,15 +240,16 @@ Time Search::ask_seats(Tally tally, bool all) {
 
 void Search::ask(Asked& asked) {
   // Until some question has ended, a delay is likelier the stem's than the seats'.
-  const auto has_ended = [](const Asked& one) { return one.tries > (one.waiting ? 1 : 0); };
-  const bool early = first_step_ || (!desperate_ && std::ranges::none_of(asked_, has_ended));
-  asked.in_reserve =
+  const auto has_ended = [](const Asked& one) { return one.tries > (one.waiting() ? 1 : 0); };
+  const bool early =
+      phase_ == Phase::kFirstStep || (!desperate_ && std::ranges::none_of(asked_, has_ended));
+  const bool in_reserve =
       early && !context_.request.needs_quorum() &&
       std::cmp_greater_equal(std::ranges::count_if(asked_, &Asked::waiting), votes_for_hint());
-  asked.waiting = true;
+  asked.question = in_reserve ? Asked::Question::kInReserve : Asked::Question::kSent;
   ++asked.tries;
-  std::invoke(asked.in_reserve ? &Courier::ask_in_reserve : &Courier::ask, *context_.courier,
-              asked.id, wire::encode<wire::DirectoryRequest>(wire::GetDescriptor{ring(), key_}),
+  std::invoke(in_reserve ? &Courier::ask_in_reserve : &Courier::ask, *context_.courier, asked.id,
+              wire::encode<wire::DirectoryRequest>(wire::GetDescriptor{ring(), key_}),
               [this, id = asked.id](const std::optional<Bytes>& bytes) {
                 take(id, bytes);
                 const Task on_answer = context_.on_answer;
@@ -267,7 +270,7 @@ Time Search::tell_seats() {
   for (const SeatState& seat : seating_.seats) {
     Asked& asked = entry(seat.id);
     // In an overload, notices to silent seats would hold up the lookup's other questions.
-    if (!asked.standing || asked.being_told || asked.knows == digest) continue;
+    if (!asked.standing || asked.knows == digest) continue;
     if (asked.tell_at > context_.scheduler.now()) {
       wake = std::min(wake, asked.tell_at);
     } else {
@@ -278,12 +281,11 @@ Time Search::tell_seats() {
 }
 
 void Search::tell(Asked& asked, const Digest& digest) {
-  asked.being_told = true;
+  asked.tell_at = Time::max();
   const auto answered = [this, digest, id = asked.id](const std::optional<Bytes>& bytes) {
     const auto reply = bytes ? wire::decode<wire::DirectoryReply>(*bytes) : std::nullopt;
     const auto* declined = reply ? std::get_if<wire::Declined>(&*reply) : nullptr;
     Asked& told = entry(id);
-    told.being_told = false;
     told.tell_at =
         context_.scheduler.now() + pause_after(told.tries++, kLongestPause, context_.random);
     // Release 0.4.0 calls the request invalid, and the fetch is owed all the same.
@@ -300,9 +302,9 @@ void Search::tell(Asked& asked, const Digest& digest) {
 
 void Search::take(const NodeId& id, const std::optional<Bytes>& bytes) {
   Asked& asked = entry(id);
-  asked.waiting = false;
+  const auto question = std::exchange(asked.question, Asked::Question::kNone);
   // A reserve that was not needed has not failed. The second seat's answer may be just behind.
-  const bool spared = asked.in_reserve && !bytes && best_;
+  const bool spared = question == Asked::Question::kInReserve && !bytes && best_;
   if (spared) asked.tries = 0;
   asked.again_at = context_.scheduler.now() +
                    (spared ? context_.request.patience / 2
@@ -313,17 +315,17 @@ void Search::take(const NodeId& id, const std::optional<Bytes>& bytes) {
   }
   const auto* shown = reply ? std::get_if<wire::Shown>(&*reply) : nullptr;
   if (result_ || shown == nullptr) return;
-  if (telling_) {
+  if (phase_ == Phase::kTelling) {
     // The result is fixed, but a seat that holds it is one fewer to tell.
     if (shown->descriptor == best_bytes_) asked.knows = hint()->digest;
     return;
   }
   if (shown->descriptor.empty() || consider(*shown)) {
     asked.standing = shown->standing;
-    asked.showed = !shown->descriptor.empty();
+    asked.showed = shown->descriptor.empty() ? Asked::Showed::kNothing : Asked::Showed::kDescriptor;
     if (persistent()) asked.knows = descriptor_digest(shown->descriptor);
   } else {
-    asked.lied = true;
+    asked.showed = Asked::Showed::kForgery;
   }
 }
 
@@ -390,7 +392,7 @@ bool Search::seconds() const {
     return asked.standing && counts(*asked.standing) && seating_.has(asked.id);
   };
   // One that forges could as well have shown nothing, and been counted.
-  const auto spoke = [](const Asked& asked) { return asked.showed || asked.lied; };
+  const auto spoke = [](const Asked& asked) { return asked.showed != Asked::Showed::kNothing; };
   if (ring().derived && enough(std::mem_fn(&Asked::has_ring))) return false;
   if (seating_.binding && !result_) return enough(votes);
   return enough(votes) || ((result_ || hint_is_ripe()) && enough(spoke));
@@ -415,7 +417,7 @@ std::optional<Period> Search::present_period() const {
 void Search::give_up() {
   if (result_) return;
   // It has had its quorum, and is owed though the notices are slow.
-  if (telling_) return end(LookupResult::Outcome::kFound);
+  if (phase_ == Phase::kTelling) return end(LookupResult::Outcome::kFound);
   const bool saw_invalid = std::ranges::any_of(asked_, &Asked::lied);
   end(saw_invalid && !best_ && floor() == nullptr ? LookupResult::Outcome::kBadDescriptor
                                                   : LookupResult::Outcome::kNoQuorum);

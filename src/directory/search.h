@@ -88,7 +88,7 @@ struct LookupRequest {
   std::optional<Period> period;
   // How long an answer may take before more directories are asked: Origin::patience(4).
   Duration patience = 1s;
-  // Origin::may_hedge. In an overload every lookup is slow or fails, and must not grow for that.
+  // Hedger::allow. In an overload every lookup is slow or fails, and must not grow for that.
   std::function<bool()> may_hedge = [] { return true; };
   // See Pace::in_crowd.
   bool in_crowd = false;
@@ -142,13 +142,16 @@ class Search {
   std::optional<Period> present_period() const;
 
  private:
+  // Once a quorum has answered a fetch, `best_` is the result when a quorum has been told of it.
+  enum class Phase : std::uint8_t { kFirstStep, kAsking, kTelling };
   struct Asked {
+    enum class Question : std::uint8_t { kNone, kSent, kInReserve };
+    enum class Showed : std::uint8_t { kNothing, kDescriptor, kForgery };
+
     NodeId id;
-    bool waiting = false;
-    bool in_reserve = false;
-    // It showed a valid descriptor, or an invalid one.
-    bool showed = false;
-    bool lied = false;
+    // The one that it has yet to answer.
+    Question question = Question::kNone;
+    Showed showed = Showed::kNothing;
     unsigned tries = 0;
     Time again_at = Time::min();
     // Of its last valid answer.
@@ -156,9 +159,11 @@ class Search {
     std::optional<Period> present;
     // Of the descriptor that it last showed, or was told of.
     Digest knows;
-    bool being_told = false;
+    // Time::max() while it is being told.
     Time tell_at = Time::min();
 
+    bool waiting() const { return question != Question::kNone; }
+    bool lied() const { return showed == Showed::kForgery; }
     bool has_ring() const { return standing && standing->announced; }
   };
   struct Tally {
@@ -204,8 +209,7 @@ class Search {
   Time hinted_at_{};
   // Its bytes, for a fetch.
   Bytes best_bytes_;
-  // A quorum has answered, and `best_` is the result once a quorum knows of it.
-  bool telling_ = false;
+  Phase phase_ = Phase::kFirstStep;
   bool shown_below_floor_ = false;
   // When it may next ask for a hedge.
   Time hedge_at_;
@@ -216,7 +220,6 @@ class Search {
   // Every seat is asked, and not only a quorum.
   bool widened_ = false;
   bool desperate_ = false;
-  bool first_step_ = true;
   std::optional<LookupResult> result_;
 };
 

@@ -2,15 +2,20 @@
 
 #include "base/scheduler.h"
 #include "crypto/puzzle.h"
+#include "roster/view.h"
 #include "wire/directory.h"
 
 // Keys are free and nothing is evicted, so a directory that is filling up charges work for space.
 namespace lh {
 
-inline constexpr puzzle::Effort kHighestToll = 16;
+// Where Capability::kSteady stands. Until it is required, some hosts may pay only kLegacyToll.
+enum class TollStage : std::uint8_t { kBeforeSteady, kSteadyStarted, kSteadyRequired };
+TollStage toll_stage(const RosterView& roster);
+inline constexpr puzzle::Effort kLegacyToll = 16;
 
-// For a descriptor of that size which needs new space. Nothing while a quarter or less is used.
-puzzle::Effort toll_for(std::size_t size, std::uint64_t used, std::uint64_t limit);
+// For a descriptor of that size which needs new space. No stage asks less than the one before.
+puzzle::Effort toll_for(TollStage stage, std::size_t size, std::uint64_t used, std::uint64_t limit);
+puzzle::Effort highest_toll(TollStage stage);
 // Work buys the place of one key, at every seat, and cannot be done before the ring is known.
 Digest toll_challenge(const Digest& ring_seed, const BlindedKey& key);
 

@@ -33,10 +33,20 @@ constexpr double kMostTokens = 64;
 // Between looks at the network, while jobs wait.
 constexpr Duration kLongestStep = 1s;
 
+// A thin line always has a queue. For that, a service must not be left with one point, and a
+// restarted one must not wait long to be called reachable.
+Time end_of_yield(UpkeepGate::Job job, Time now) {
+  if (job == UpkeepGate::Job::kCheck) return now + 30s;
+  return job == UpkeepGate::Job::kPoint ? now + 2min : Time::max();
+}
+
 }  // namespace
 
 UpkeepGate::Ticket::Ticket(UpkeepGate& gate, Job job, std::size_t circuits, Task begin)
-    : gate_(gate), circuits_(circuits), begin_(std::move(begin)) {
+    : gate_(gate),
+      circuits_(circuits),
+      due_(end_of_yield(job, gate.scheduler_.now())),
+      begin_(std::move(begin)) {
   gate.refill();
   place_ = gate.waiting_.emplace(job, this);
   if (!gate.admit_.running()) gate.admit_.start(0s, [&gate] { gate.admit(); });
@@ -105,16 +115,18 @@ void UpkeepGate::refill() {
 void UpkeepGate::admit() {
   if (waiting_.empty()) return;
   refill();
-  if (tokens_ < 1) {
+  Ticket& ticket = *waiting_.begin()->second;
+  const bool has_tokens = tokens_ >= 1;
+  if (!has_tokens && scheduler_.now() < ticket.due_) {
     const Duration wait =
         std::clamp<Duration>(scaled(1s, (1 - tokens_) / rate_), 1ms, kLongestStep);
     return admit_.start(wait, [this] { admit(); });
   }
-  Ticket& ticket = *waiting_.begin()->second;
   waiting_.erase(waiting_.begin());
   ticket.place_.reset();
-  tokens_ -= static_cast<double>(ticket.circuits_);
-  admit_.start(0s, [this] { admit(); });
+  const auto circuits = static_cast<double>(ticket.circuits_);
+  if (has_tokens) tokens_ -= circuits;
+  admit_.start(has_tokens ? 0s : scaled(1s, circuits / kFirstRate), [this] { admit(); });
   std::exchange(ticket.begin_, nullptr)();
 }
 

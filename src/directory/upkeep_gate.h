@@ -39,6 +39,8 @@ class UpkeepGate {
     friend class UpkeepGate;
     UpkeepGate& gate_;
     const std::size_t circuits_;
+    // From then on it no longer yields.
+    const Time due_;
     Task begin_;
     std::optional<Line::iterator> place_;
   };

@@ -66,7 +66,7 @@ void Directory::raise_label(const Seating& seating) {
   if (now >= first + kWaitForOtherSeals) label_.raise(seating.arc.ring.period, seating.generation);
 }
 
-bool Directory::full() const { return shelf_.used() + kSmallDescriptor > shelf_.limit(); }
+bool Directory::full() const { return shelf_.offered() + kSmallDescriptor > shelf_.limit(); }
 
 // Here and below, a ring may have expired since the last review.
 std::size_t Directory::arc_count() const {
@@ -213,8 +213,10 @@ std::optional<wire::DirectoryReply> Directory::refuse_space(const wire::PutDescr
                                                             const Digest& challenge) const {
   const std::size_t size = offer.descriptor.size();
   if (size <= held) return std::nullopt;
-  if (shelf_.used() + (size - held) > shelf_.limit()) return wire::Declined::kFull;
-  const puzzle::Effort effort = toll_for(size, shelf_.used(), shelf_.limit());
+  if (shelf_.offered() + (size - held) > shelf_.limit()) return wire::Declined::kFull;
+  // Or a burst would all pay the price from before it.
+  const puzzle::Effort effort = toll_for(toll_stage(context_.rings.view()), size,
+                                         shelf_.offered() + growing_, shelf_.limit());
   if (effort == 0 ||
       (offer.work && offer.work->effort >= effort && puzzle::verify(challenge, *offer.work))) {
     return std::nullopt;
@@ -240,11 +242,15 @@ void Directory::put(const wire::PutDescriptor& offer, const Reply& reply) {
   if (held != offer.descriptor && !is_signed(*descriptor)) return reply(wire::Declined::kInvalid);
 
   Shelf::Item item{seating->arc, key, {precedence_of(*descriptor), offer.descriptor}};
+  const std::size_t growth =
+      offer.descriptor.size() - std::min(offer.descriptor.size(), held.size());
+  growing_ += growth;
   // The answer is made once the write is on the disk, and at the generation of that moment. So a
   // seat that copies this one at a later generation gets whatever it vouched for at an earlier one.
   shelf_.write({std::move(item)}, Shelf::Source::kService,
                [=, this, digest = descriptor_digest(offer.descriptor),
                 offered = precedence_of(*descriptor)](std::optional<wire::Declined> declined) {
+                 growing_ -= growth;
                  if (declined) return reply(*declined);
                  const auto noted = unstored_.find({ring, key});
                  if (noted != unstored_.end() && noted->second <= generation)

@@ -76,6 +76,8 @@ class Directory {
   std::map<wire::ArcName, ArcSeat> seats_;
   // Keys whose stored descriptor it knows to be superseded, and has not managed to replace.
   std::map<std::pair<wire::RingName, BlindedKey>, BlindedGeneration> unstored_;
+  // The bytes that Puts will add once they are on the disk.
+  std::uint64_t growing_ = 0;
   RosterView::Subscription subscription_;
   Timer review_;
   Lifetime lifetime_;

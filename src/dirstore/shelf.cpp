@@ -18,6 +18,7 @@ constexpr ByteArray<1> kPastKey{0};
 constexpr ByteArray<2> kFarewellKey{0, 2};
 constexpr ByteArray<2> kArcRecordsKey{0, 4};
 constexpr ByteArray<2> kNoticeKeys{0, 5};
+constexpr ByteArray<2> kCopiesKey{0, 6};
 constexpr ByteArray<1> kDescriptorKeys{1};
 
 struct RecordKey {
@@ -78,8 +79,14 @@ Shelf::Shelf(Scheduler& scheduler, Store& store, std::uint64_t limit, Incarnatio
   flush_soon();
 }
 
+std::uint64_t Shelf::less_copies(std::uint64_t used, const Copies& copies) {
+  for (const Copied& copied : copies) used -= std::min(used, copied.bytes);
+  return used;
+}
+
 void Shelf::recount() {
   used_ = count_ = 0;
+  copies_ = stored<Copies>(store_, kCopiesKey).value_or(Copies{});
   store_.scan(kDescriptorKeys, [this](ByteSpan, ByteSpan record) {
     used_ += unpack(record).descriptor.size();
     ++count_;
@@ -181,12 +188,14 @@ void Shelf::flush_soon() {
 }
 
 void Shelf::flush() {
-  Batch& batch = committing_.emplace(Batch{{}, std::exchange(waiting_, {}), used_, count_});
+  Batch& batch =
+      committing_.emplace(Batch{{}, std::exchange(waiting_, {}), used_, count_, copies_});
   if (may_have_expired_) add_expired(batch);
   for (Write& write : batch.writes) {
     for (Item& item : write.items) add_item(batch, write, item);
     write.items.clear();
   }
+  if (batch.copies != copies_) batch.changes[copy_of(kCopiesKey)] = wire::encode(batch.copies);
   if (std::exchange(records_unsaved_, false)) {
     batch.changes[copy_of(kPastKey)] = wire::encode(past_);
     batch.changes[copy_of(kArcRecordsKey)] = wire::encode(records_);
@@ -221,6 +230,8 @@ void Shelf::add_expired(Batch& batch) {
   };
   while (const auto first = std::exchange(from, std::nullopt)) store_.scan(*first, erase);
   may_have_expired_ = batch.changes.size() == kMostErasedAtOnce;
+  if (may_have_expired_) return;
+  std::erase_if(batch.copies, [this](const Copied& copied) { return copied.period < oldest_; });
 }
 
 void Shelf::add_item(Batch& batch, Write& write, Item& item) {
@@ -234,7 +245,12 @@ void Shelf::add_item(Batch& batch, Write& write, Item& item) {
   if (!held.descriptor.empty() && (!wins || descriptor == held.descriptor)) return;
   const std::uint64_t used =
       batch.used + descriptor.size() - std::min<std::uint64_t>(batch.used, held.descriptor.size());
-  if (write.source == Source::kService && used > limit_ && used > batch.used) {
+  if (used > batch.used && write.source == Source::kSeat) {
+    const Period period = item.arc.ring.period;
+    const auto known = std::ranges::find(batch.copies, period, &Copied::period);
+    (known != batch.copies.end() ? *known : batch.copies.emplace_back(Copied{period})).bytes +=
+        used - batch.used;
+  } else if (used > batch.used && less_copies(used, batch.copies) > limit_) {
     write.declined = wire::Declined::kFull;
     return;
   }
@@ -254,6 +270,7 @@ void Shelf::finish(const std::optional<std::string>& failure) {
   } else {
     used_ = batch.used;
     count_ = batch.count;
+    copies_ = batch.copies;
   }
   if (!failure && batch.records) {
     saved_records_ = *batch.records;

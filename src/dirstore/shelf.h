@@ -92,6 +92,9 @@ class Shelf {
   void probe_after(Duration idle);
 
   std::uint64_t used() const { return used_; }
+  // What counts against the limit: all but what it has copied from other seats. Copies pay no toll,
+  // so one peer, or a little junk at each, could otherwise keep services out.
+  std::uint64_t offered() const { return less_copies(used_, copies_); }
   std::uint64_t limit() const { return limit_; }
   std::size_t count() const { return count_; }
   // Why the last commit failed, if it did.
@@ -132,6 +135,14 @@ class Shelf {
     LH_FIELDS(unused, seats)
   };
   using ArcRecords = std::vector<ArcRecord>;
+  // By how much copies have grown the store.
+  struct Copied {
+    Period period{};
+    std::uint64_t bytes = 0;
+    LH_FIELDS(period, bytes)
+    bool operator==(const Copied&) const = default;
+  };
+  using Copies = std::vector<Copied>;
   struct Write {
     std::vector<Item> items;
     Source source = Source::kService;
@@ -144,9 +155,11 @@ class Shelf {
     std::vector<Write> writes;
     std::uint64_t used = 0;
     std::size_t count = 0;
+    Copies copies;
     std::optional<ArcRecords> records;
   };
 
+  static std::uint64_t less_copies(std::uint64_t used, const Copies& copies);
   void recount();
   void flush_soon();
   void flush();
@@ -159,6 +172,7 @@ class Shelf {
   const std::uint64_t limit_;
   std::uint64_t used_ = 0;
   std::size_t count_ = 0;
+  Copies copies_;
   // What each peer has brought past the limit, since it was last half empty.
   std::map<NodeId, std::uint64_t> overdrafts_;
   std::uint64_t least_used_ = 0;

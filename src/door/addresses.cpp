@@ -32,6 +32,12 @@ Json address_request(std::string_view command, const Setting& typed) {
   return request;
 }
 
+std::unique_ptr<Listener::Port> listen_for_owner(Loop& loop, const Listener::Accepted& accepted) {
+  return loop.listen(any_loopback_port(), [accepted](std::unique_ptr<Socket> socket) {
+    if (is_owner_or_root(socket->user())) accepted(std::move(socket));
+  });
+}
+
 Endpoint application_endpoint(const Setting& setting) {
   const std::string word = setting.word();
   const bool bare_port = word.find_first_not_of("0123456789") == std::string::npos;

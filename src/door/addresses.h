@@ -2,6 +2,7 @@
 
 #include "base/json.h"
 #include "config/arguments.h"
+#include "runtime/loop.h"
 
 namespace lh {
 
@@ -15,6 +16,8 @@ Option address_operand();
 Json address_request(std::string_view command, const Setting& typed);
 
 inline Endpoint any_loopback_port() { return *Endpoint::parse("127.0.0.1:0"); }
+// On such a port. It hangs up on any caller but this user and root.
+std::unique_ptr<Listener::Port> listen_for_owner(Loop& loop, const Listener::Accepted& accepted);
 // Where to listen for applications. It warns if other machines can get there.
 Endpoint application_endpoint(const Setting& setting);
 

@@ -8,7 +8,7 @@
 #include "base/error.h"
 #include "base/log.h"
 #include "control/ask.h"
-#include "linux/descriptor_passing.h"
+#include "system/descriptor_passing.h"
 
 namespace lh {
 namespace {

@@ -65,7 +65,7 @@ class Door::Passage {
     if (!door_.endpoint_ || !patience_.running()) return;
     dialling_ = Socket::connect(door_.loop_, *door_.endpoint_, [this](std::error_code error) {
       // The client has just stopped, and the door has yet to hear of it.
-      if (error.value() == ECONNREFUSED) return;
+      if (error == std::errc::connection_refused) return;
       if (error) return end("the client cannot be reached: " + error.message());
       patience_.stop();
       connected();

@@ -5,7 +5,7 @@
 #include "base/error.h"
 #include "crypto/address.h"
 #include "door/addresses.h"
-#include "linux/system_socket.h"
+#include "system/sockets.h"
 
 namespace lh {
 

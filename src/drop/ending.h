@@ -4,8 +4,8 @@
 #include <functional>
 
 #include "http/http_message.h"
-#include "linux/system_loop.h"
 #include "session/pipe.h"
+#include "system/system_loop.h"
 
 namespace lh::drop {
 

@@ -69,7 +69,7 @@ void Exchange::read_body(const HttpMessage::BodySink& sink) {
 }
 
 void Exchange::send_head(unsigned status, std::optional<std::uint64_t> length,
-                         std::string_view headers) {
+                         std::string_view headers, std::string_view allowed) {
   // A second request is never read.
   const std::size_t dropped = trimmed(text_of(rest_)).empty() ? 0 : rest_.size();
   if (status < kFirstRefusal || only_asks_) {
@@ -80,10 +80,10 @@ void Exchange::send_head(unsigned status, std::optional<std::uint64_t> length,
   send(bytes_of(fmt::format(
       "HTTP/1.1 {} {}\r\n{}{}"
       "Content-Security-Policy: default-src 'none'; style-src 'unsafe-inline'; form-action 'self'; "
-      "frame-ancestors 'none'\r\nX-Content-Type-Options: nosniff\r\nReferrer-Policy: "
+      "frame-ancestors 'none'{}\r\nX-Content-Type-Options: nosniff\r\nReferrer-Policy: "
       "no-referrer\r\n"
       "Cache-Control: no-store\r\nConnection: close\r\n\r\n",
-      status, reason_phrase(status), framing, headers)));
+      status, reason_phrase(status), framing, headers, allowed)));
 }
 
 void Exchange::send(ByteSpan bytes) const {
@@ -100,9 +100,10 @@ void Exchange::require_visitor() const {
   if (poll(&state, 1, 0) == 1) throw Cut();
 }
 
-void Exchange::send_page(unsigned status, std::string_view title, std::string_view html) {
+void Exchange::send_page(unsigned status, std::string_view title, std::string_view html,
+                         std::string_view allowed) {
   const std::string page = html_page(title, html);
-  send_head(status, page.size(), "Content-Type: text/html; charset=utf-8\r\n");
+  send_head(status, page.size(), "Content-Type: text/html; charset=utf-8\r\n", allowed);
   if (request_.method() != "HEAD") send(bytes_of(page));
 }
 

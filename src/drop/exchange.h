@@ -24,10 +24,13 @@ class Exchange {
   void read_body(const HttpMessage::BodySink& sink);
 
   // `headers` are whole lines. No response holds a date, which would show the machine's clock.
-  // Only an answer to HEAD may leave out the length.
-  void send_head(unsigned status, std::optional<std::uint64_t> length, std::string_view headers);
+  // Only an answer to HEAD may leave out the length. `allowed` ends the content policy, which
+  // otherwise lets a page run no script and load nothing.
+  void send_head(unsigned status, std::optional<std::uint64_t> length, std::string_view headers,
+                 std::string_view allowed = {});
   void send(ByteSpan bytes) const;
-  void send_page(unsigned status, std::string_view title, std::string_view html);
+  void send_page(unsigned status, std::string_view title, std::string_view html,
+                 std::string_view allowed = {});
   // Throws Cut if the connection is gone.
   void require_visitor() const;
   // Learns whether the whole response reached the visitor.

@@ -3,8 +3,11 @@
 #include <fmt/core.h>
 
 #include "base/log.h"
+#include "crypto/secret.h"
 #include "crypto/text.h"
+#include "drop/form.h"
 #include "drop/incoming_file.h"
+#include "drop/message.h"
 #include "drop/multipart.h"
 #include "drop/part_head.h"
 #include "http/html.h"
@@ -41,7 +44,11 @@ void check_plain(const HttpMessage& message) {
                 "Send the file's own bytes, with no compression or other coding."};
 }
 
-// The files of one request.
+std::string ticket_in(const std::string& path) {
+  return path.starts_with(kTicketPath) ? path.substr(kTicketPath.size()) : "";
+}
+
+// The message and files of one request.
 class Upload {
  public:
   explicit Upload(const Inbox& inbox) : inbox_(inbox) {}
@@ -54,7 +61,8 @@ class Upload {
     check_whole(request);
     check_size(length - (form ? std::min(length, kMostFraming) : 0));
     check_plain(request);
-    Progress::Transfer transfer(inbox_.progress, request.content_length());
+    Progress::Transfer transfer(inbox_.progress, request.content_length(),
+                                ticket_in(exchange.path()));
     const auto read_into = [&](const HttpMessage::BodySink& sink) {
       exchange.read_body([&](ByteSpan bytes) {
         transfer.advance(bytes.size());
@@ -76,7 +84,8 @@ class Upload {
       if (!parts.take(bytes)) throw malformed();
     });
     if (!parts.take_end()) throw malformed();
-    if (count_ == 0) throw Refusal{400, "No file was chosen", "Go back, and choose one."};
+    if (count_ == 0)
+      throw Refusal{400, "There was nothing to send", "Write a message, or choose a file."};
   }
 
   // The files that are whole, under the names that were given: another would show what is there.
@@ -107,30 +116,51 @@ class Upload {
   void begin_part(const HttpMessage& head) {
     check_plain(head);
     const std::string disposition = head.header("content-disposition").value_or("");
-    if (const std::string name = file_name_in(disposition); !name.empty()) return begin(name);
+    if (const std::string name = file_name_in(disposition); !name.empty()) {
+      begin(name);
+      return;
+    }
     if (lower_header(head, "content-type").starts_with("multipart/")) {
       throw Refusal{415, "The form has a form inside it", "Send each file as a field of its own."};
     }
     field_ = header_parameter(disposition, "name").value_or("");
+    if (field_ == "message") message_.emplace();
   }
-  void begin(std::string_view name) {
+  IncomingFile& begin(std::string_view name) {
     if (count_ == kMostFiles) {
       throw Refusal{413, "Too many files", fmt::format("Send at most {} at a time.", kMostFiles)};
     }
     name_ = safe_name(name);
-    file_.emplace(inbox_.folder);
+    return file_.emplace(inbox_.folder);
   }
   void write(ByteSpan bytes) {
     check_size(bytes_ += bytes.size());
+    if (message_) {
+      if (message_->append(text_of(bytes)).size() <= kLongestMessage) return;
+      throw Refusal{
+          413, "The message is too long",
+          fmt::format("It may be {} at most. Send it as a file.", format_size(kLongestMessage))};
+    }
     // A part that names no file is kept only if it has content: browsers send an empty one when
     // no file was chosen.
-    if (!file_) begin(field_);
-    if (file_) file_->write(bytes);
+    (file_ ? *file_ : begin(field_)).write(bytes);
   }
   void end() {
-    if (!file_) return;
-    inbox_.on_received(file_->keep(name_));
-    rows_ += fmt::format("<tr><td>{}<td>{}\n", escaped(name_), format_size(file_->size()));
+    if (const auto message = std::exchange(message_, std::nullopt)) keep_message(*message);
+    if (file_) keep(*file_, name_);
+  }
+  void keep_message(std::string_view message) {
+    if (trimmed(message).empty()) return;
+    const auto text = plain_text(message);
+    if (!text) throw Refusal{415, "The message is not UTF-8 text", "Send it as a file."};
+    if (tag_.empty()) tag_ = to_hex(ByteSpan(Secret::generate().bytes).first(4)) + "-";
+    IncomingFile& file = begin("message.txt");
+    file.write(bytes_of(*text));
+    keep(file, "Your message");
+  }
+  void keep(IncomingFile& file, std::string_view shown) {
+    inbox_.on_received(file.keep(tag_ + name_));
+    rows_ += fmt::format("<tr><td>{}<td>{}\n", escaped(shown), format_size(file.size()));
     file_.reset();
     ++count_;
   }
@@ -139,6 +169,10 @@ class Upload {
   std::optional<IncomingFile> file_;
   std::string name_;
   std::string field_;
+  // While a form's message is being read.
+  std::optional<std::string> message_;
+  // Goes before the names of a message and the files that follow it, to show that they are one tip.
+  std::string tag_;
   std::uint64_t bytes_ = 0;
   std::size_t count_ = 0;
   std::string rows_;
@@ -163,7 +197,7 @@ void receive(const Inbox& inbox, Exchange& exchange) {
   }
   const std::string kept = upload->table();
   upload.reset();
-  constexpr std::string_view kBack = "<p><a href=\"/\">Send files</a></p>\n";
+  constexpr std::string_view kBack = "<nav><a href=\"/\">Back to the form</a></nav>\n";
   if (!refusal) return exchange.send_page(200, "Received", kept + std::string(kBack));
   const std::string fate = paragraph(kept.empty() ? "Nothing was kept." : "Only these were kept:");
   exchange.send_page(refusal->status, refusal->title,
@@ -181,17 +215,12 @@ void Inbox::operator()(Exchange& exchange) const {
         501, "That is no way to send a file",
         paragraph("Nothing was kept. Use the form, or send a file with PUT."));
   }
-  if (exchange.path() != "/") return exchange.send_page(404, "There is no such page", "");
-  exchange.send_page(
-      200, "Send files",
-      "<form method=\"post\" action=\"/\" enctype=\"multipart/form-data\">\n"
-      "<p><input type=\"file\" name=\"file\" aria-label=\"Files\" multiple required></p>\n"
-      "<p><button>Send</button></p>\n</form>\n" +
-          paragraph(fmt::format("You can send up to {} at a time. Keep this page open until it "
-                                "says that they were received.",
-                                format_size(most_bytes))) +
-          "<footer>The receiver does not learn where you are. But files can hold names, dates and "
-          "places of their own.</footer>\n");
+  if (exchange.path() == "/") return send_form(exchange, title, most_bytes);
+  const std::string ticket = ticket_in(exchange.path());
+  if (ticket.empty()) return exchange.send_page(404, "There is no such page", "");
+  const std::string json = progress.json_of(ticket);
+  exchange.send_head(200, json.size(), "Content-Type: application/json\r\n");
+  if (method == "GET") exchange.send(bytes_of(json));
 }
 
 }  // namespace lh::drop

@@ -6,11 +6,12 @@
 
 namespace lh::drop {
 
-// The site of `receive`: a form at /, which takes a POST, and PUT /NAME. It shows nothing of what
-// the folder holds.
+// The site of `receive`: a form at /, which posts a message and files, and PUT /NAME. It shows
+// nothing of what the folder holds.
 struct Inbox {
   Path folder;
-  // Of one request's files together.
+  std::string title;
+  // Of one request's message and files together.
   std::uint64_t most_bytes;
   Progress& progress;
   // A file is whole and on the disk. Any thread calls it.

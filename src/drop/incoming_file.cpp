@@ -15,7 +15,7 @@
 namespace lh::drop {
 namespace {
 
-// Of a file system's 255, leaving room for a number.
+// Of a file system's 255, leaving room for a tag and a number.
 constexpr std::size_t kLongestName = 200;
 constexpr std::size_t kLongestExtension = 16;
 // Strangers must not fill the disk, which the rest of the machine needs.

@@ -6,9 +6,12 @@
 
 namespace lh::drop {
 
-Progress::Transfer::Transfer(Progress& progress, std::optional<std::uint64_t> size)
+Progress::Transfer::Transfer(Progress& progress, std::optional<std::uint64_t> size,
+                             std::string ticket)
     : progress_(progress), size_(size) {
   const std::lock_guard lock(progress_.mutex_);
+  if (!ticket.empty() && progress_.by_ticket_.emplace(ticket, this).second)
+    ticket_ = std::move(ticket);
   ++progress_.transfers_;
   progress_.unsized_ += size_ ? 0 : 1;
   progress_.size_ += size_.value_or(0);
@@ -16,6 +19,7 @@ Progress::Transfer::Transfer(Progress& progress, std::optional<std::uint64_t> si
 
 Progress::Transfer::~Transfer() {
   const std::lock_guard lock(progress_.mutex_);
+  progress_.by_ticket_.erase(ticket_);
   --progress_.transfers_;
   progress_.unsized_ -= size_ ? 0 : 1;
   progress_.size_ -= size_.value_or(0);
@@ -35,6 +39,14 @@ std::string Progress::line() const {
       fmt::format("{} transfer{}: {}", transfers_, transfers_ == 1 ? "" : "s", format_size(done_));
   if (unsized_ > 0 || size_ == 0) return text;
   return fmt::format("{} of {} ({}%)", text, format_size(size_), done_ * 100 / size_);
+}
+
+std::string Progress::json_of(const std::string& ticket) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = by_ticket_.find(ticket);
+  const bool known = found != by_ticket_.end();
+  return fmt::format(R"({{"done":{},"size":{}}})", known ? found->second->done_ : 0,
+                     known ? found->second->size_.value_or(0) : 0);
 }
 
 std::string format_size(std::uint64_t bytes) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <mutex>
 #include <optional>
 #include <string>
@@ -13,23 +14,30 @@ class Progress {
   // One of them, for as long as it lives.
   class Transfer {
    public:
-    Transfer(Progress& progress, std::optional<std::uint64_t> size);
+    // Whoever knows `ticket` can ask after it, unless that is empty or in use.
+    Transfer(Progress& progress, std::optional<std::uint64_t> size, std::string ticket = "");
     Transfer(const Transfer&) = delete;
     Transfer& operator=(const Transfer&) = delete;
     ~Transfer();
     void advance(std::size_t bytes);
 
    private:
+    friend Progress;
+
     Progress& progress_;
+    std::string ticket_;
     std::optional<std::uint64_t> size_;
     std::uint64_t done_ = 0;
   };
 
   // Such as "2 transfers: 1.2 GB of 4.0 GB (30%)". Empty if there is none.
   std::string line() const;
+  // Such as {"done":1000,"size":4000}. Both are 0 if no transfer has that ticket.
+  std::string json_of(const std::string& ticket) const;
 
  private:
   mutable std::mutex mutex_;
+  std::map<std::string, const Transfer*> by_ticket_;
   std::size_t transfers_ = 0;
   std::size_t unsized_ = 0;
   std::uint64_t size_ = 0;

@@ -91,7 +91,9 @@ void GuardFeeds::search_if_all_fail() {
   // within the spread.
   const bool in_crowd = last_answer_ && scheduler_.now() < *last_answer_ + kLately;
   const Duration least = kLeastWait + (in_crowd ? idle_spread(*roster_.current()) : 0s);
-  search_.begin_after(random_.between(least, least * 3 / 2));
+  // One that has rested since its start has done part of that wait.
+  const Duration rested = in_crowd && !has_heard() ? scheduler_.now() - *last_answer_ : 0s;
+  search_.begin_after(std::max(random_.between(least, least * 3 / 2) - rested, kLeastWait));
 }
 
 void GuardFeeds::rejoin(Rejoined done) {
@@ -119,7 +121,6 @@ void GuardFeeds::refresh() {
 }
 
 void GuardFeeds::review() {
-  if (guards_.restarted() && !has_heard()) search_if_all_fail();
   amber_.review();
   blue_.review();
 }

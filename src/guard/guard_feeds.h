@@ -31,6 +31,8 @@ class GuardFeeds {
   bool has_heard(Colour colour) const {
     return (colour == Colour::kAmber ? amber_ : blue_).answered();
   }
+  // Whether the last try at either colour's guard has failed.
+  bool is_failing() const { return amber_.failing() || blue_.failing(); }
   Callback<> on_answer;
   std::optional<std::string> trouble() const;
   LookupRoster& for_lookups(Colour colour) {

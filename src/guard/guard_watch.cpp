@@ -1,6 +1,5 @@
 #include "guard/guard_watch.h"
 
-#include "base/log.h"
 #include "feed/follower.h"
 
 namespace lh {
@@ -16,6 +15,13 @@ constexpr Duration kYoungRoster = 10min;
 constexpr Duration kLeastMarkedGap = 1s;
 constexpr Duration kLongestMarkedGap = 8s;
 constexpr Duration kMarkedQuiet = 5s;
+// What the loss of its first packet costs a dial.
+constexpr Duration kLostPacket = 1s;
+// A packet that a full queue drops twice arrives about this many times that queue late.
+constexpr int kQueuesInBackOff = 8;
+
+// How long a guard with that round trip may take to answer.
+Duration patience(Duration round_trip) { return PinLoad::kStall + 4 * round_trip; }
 
 }  // namespace
 
@@ -121,7 +127,7 @@ void GuardWatch::hurry(Colour colour) {
 
 void GuardWatch::drop_probes() {
   lifetime_.renew();
-  std::erase_if(probes_, [](const auto& entry) { return !entry.second.failed; });
+  std::erase_if(probes_, [this](const auto& entry) { return !has_failed(entry.first); });
   for (auto& [guard, entry] : probes_) {
     entry.stage = Stage::kPausing;
     entry.timer.stop();
@@ -136,12 +142,6 @@ void GuardWatch::retry_now(Colour colour) {
     found->second.pause = {};
     if (!found->second.awaits_answer()) probe(pin.id);
   }
-}
-
-void GuardWatch::set_cut_off(const NodeId& guard, bool cut_off) {
-  if (cut_off ? !cut_off_.insert(guard).second : cut_off_.erase(guard) == 0) return;
-  log::info("a guard {}", cut_off ? "reaches no vanguard" : "reaches a vanguard again");
-  report(guard);
 }
 
 Duration GuardWatch::longest_pause() const { return std::max(spread_(), kLongestWantedPause); }
@@ -167,18 +167,14 @@ void GuardWatch::probe(const NodeId& guard) {
   entry.stage = Stage::kAsking;
   const Colour colour = relay->colour;
   const auto round_trip = links_.round_trip(guard);
-  entry.timer.start(round_trip ? StallCheck::patience(*round_trip) : kDialPatience,
-                    [this, &entry, colour, guard] {
-                      if (entry.failed || stalls_.is_behind_queue(guard)) return;
-                      entry.stage = Stage::kOverdue;
-                      try_standby(colour);
-                    });
+  await_answer(guard, colour,
+               scheduler_.now() + (round_trip ? patience(*round_trip) : kDialPatience));
   links_.probe(
       peer_of(*relay), lifetime_.guard([=, this, &entry, asked = scheduler_.now()](bool alive) {
         // A stall can outlast the link, so the guard is judged by the next dial.
-        if (!alive && stalls_.forget_queue(guard)) return probe(guard);
-        const bool was_outrun = entry.failed && entry.stage == Stage::kOverdue;
-        set_failed(guard, !alive);
+        if (!alive && load_.forget_queue(guard)) return probe(guard);
+        const bool was_outrun = has_failed(guard) && entry.is_overdue();
+        health_.note_probe(PinHop::of_guard(guard), alive);
         if (alive) {
           probes_.erase(guard);
           if (was_outrun) on_returned(guard);
@@ -195,9 +191,29 @@ void GuardWatch::probe(const NodeId& guard) {
       }));
 }
 
+// A dial shows this node's address to one more relay, so it waits while a queue of the node's own
+// making could explain the silence.
+void GuardWatch::await_answer(const NodeId& guard, Colour colour, Time due) {
+  const Time now = scheduler_.now();
+  probes_.at(guard).timer.start_at(now < due ? due : now + PinLoad::kStall / 2, [=, this] {
+    if (has_failed(guard) || load_.is_behind_queue(guard)) return;
+    const RelayInfo* next = untried_standby(colour);
+    if (next != nullptr && !links_.round_trip(next->id) &&
+        scheduler_.now() < due + kQueuesInBackOff * load_.longest_queue()) {
+      return await_answer(guard, colour, due);
+    }
+    probes_.at(guard).stage = Stage::kOverdue;
+    try_standby(colour);
+  });
+}
+
+const RelayInfo* GuardWatch::untried_standby(Colour colour) const {
+  return choice_.standby(colour, [this](const NodeId& id) { return !probes_.contains(id); });
+}
+
 bool GuardWatch::is_overdue(const NodeId& guard) const {
   const auto found = probes_.find(guard);
-  return found != probes_.end() && found->second.stage == Stage::kOverdue && !found->second.failed;
+  return found != probes_.end() && found->second.is_overdue() && !has_failed(guard);
 }
 
 bool GuardWatch::any_overdue(Colour colour) const {
@@ -208,8 +224,7 @@ bool GuardWatch::any_overdue(Colour colour) const {
 // A standby takes over well before the link itself is given up, but only if it answers first. In a
 // congested network it does not, and moving every circuit to it would only add to the queues.
 void GuardWatch::try_standby(Colour colour) {
-  const auto is_untried = [this](const NodeId& id) { return !probes_.contains(id); };
-  const RelayInfo* next = choice_.standby(colour, is_untried);
+  const RelayInfo* next = untried_standby(colour);
   if (next != nullptr && !rest_before_dial(next->id)) probe(next->id);
 }
 
@@ -217,32 +232,37 @@ void GuardWatch::try_standby(Colour colour) {
 void GuardWatch::outrun(Colour colour, Duration round_trip) {
   for (const auto& pin : choice_.pinned(colour).pins) {
     const RelayInfo* relay = choice_.find(pin.id);
-    if (relay == nullptr || !is_overdue(pin.id) || stalls_.is_behind_queue(pin.id)) continue;
-    if (stalls_.is_late(pin.id, round_trip)) return try_standby(colour);
-    // On a thin line that loses packets, one frame can take seconds.
-    const Task blame = [this, guard = pin.id, before = links_.load(pin.id).unfinished] {
-      if (is_overdue(guard) && links_.load(guard).unfinished == before) set_failed(guard, true);
-    };
-    stalls_.blame_unless_stalled(peer_of(*relay), blame, round_trip);
+    if (relay == nullptr || !is_overdue(pin.id) || load_.is_behind_queue(pin.id)) continue;
+    if (load_.is_stall(pin.id, round_trip)) return try_standby(colour);
+    if (const auto queued = load_.queued_link(pin.id)) {
+      const bool still_full = round_trip >= queued->quickest + queued->queue / 2;
+      redial(*relay, still_full ? patience(round_trip) + kLostPacket : patience(queued->quickest));
+    } else {
+      health_.note_probe(PinHop::of_guard(pin.id), false);
+    }
   }
 }
 
-void GuardWatch::set_failed(const NodeId& guard, bool failed) {
-  if (std::exchange(probes_.at(guard).failed, failed) == failed) return;
-  log::info("a guard {}", failed ? "does not answer" : "answers again");
-  report(guard);
+// A new connection has no losses behind it, so it tells a stalled link from a silent guard.
+void GuardWatch::redial(const RelayInfo& guard, Duration patience) {
+  const NodeId id = guard.id;
+  Probe& entry = probes_.at(id);
+  if (std::exchange(entry.stage, Stage::kRedialling) == Stage::kRedialling) return;
+  entry.timer.start(patience, [this, &entry, id, before = links_.load(id).unfinished] {
+    entry.stage = Stage::kOverdue;
+    // On a thin line that loses packets, one frame can take seconds.
+    if (!load_.is_behind_queue(id) && links_.load(id).unfinished == before)
+      health_.note_probe(PinHop::of_guard(id), false);
+  });
+  links_.probe_afresh(peer_of(guard),
+                      lifetime_.guard([this, id, due = entry.timer.deadline()](bool alive) {
+                        if (alive && scheduler_.now() < due) load_.note_queue(id);
+                      }));
 }
 
 void GuardWatch::forget(const NodeId& guard) {
   probes_.erase(guard);
-  health_.set_silent(PinHop::of_guard(guard), is_cut_off(guard));
-}
-
-void GuardWatch::report(const NodeId& guard) {
-  const auto found = probes_.find(guard);
-  const bool silent = (found != probes_.end() && found->second.failed) || is_cut_off(guard);
-  health_.set_silent(PinHop::of_guard(guard), silent);
-  on_changed();
+  health_.forget_probe(PinHop::of_guard(guard));
 }
 
 }  // namespace lh

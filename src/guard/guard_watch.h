@@ -1,16 +1,14 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "guard/pin_choice.h"
-#include "guard/stall_check.h"
+#include "guard/pin_load.h"
 #include "roster/view.h"
 
 namespace lh {
 
-// Finds out which guards are silent, for PinHealth. Only a guard's own silence counts against it,
-// or VanguardWatch's word, and one that has failed is tried until it is back.
+// Probes guards for PinHealth. One that has failed is tried until it is back.
 class GuardWatch {
  public:
   // Tries of a guard that has failed grow up to 10 s apart, or up to `spread` if that is more.
@@ -46,14 +44,10 @@ class GuardWatch {
   void retry_now(Colour colour);
   // The probes under way say nothing of the guards. `retry_now` must follow.
   void drop_probes();
-  // It answers, but reaches no vanguard. It counts as failed until this is taken back.
-  void set_cut_off(const NodeId& guard, bool cut_off);
-  bool is_cut_off(const NodeId& guard) const { return cut_off_.contains(guard); }
-  StallCheck& stalls() { return stalls_; }
+  PinLoad& load() { return load_; }
   // The longest pause between tries of a pin that has failed.
   Duration longest_pause() const;
 
-  Callback<> on_changed;
   // One that a standby has outrun answers after all.
   Callback<const NodeId&> on_returned;
 
@@ -64,15 +58,16 @@ class GuardWatch {
       kResting,
       kAsking,
       kOverdue,
+      // A standby has answered, and the guard gets a new connection too.
+      kRedialling,
       kPausing,
       // Its pause is longer by a rest.
       kPutOff,
     };
     explicit Probe(Scheduler& scheduler) : timer(scheduler) {}
-    bool awaits_answer() const { return stage == Stage::kAsking || stage == Stage::kOverdue; }
+    bool awaits_answer() const { return stage == Stage::kAsking || is_overdue(); }
+    bool is_overdue() const { return stage == Stage::kOverdue || stage == Stage::kRedialling; }
     Stage stage = Stage::kResting;
-    // The last try failed, or a standby has outrun this one.
-    bool failed = false;
     Duration pause{};
     Timer timer;
   };
@@ -82,6 +77,7 @@ class GuardWatch {
     Time idle_from;
   };
 
+  bool has_failed(const NodeId& guard) const { return health_.has_failed(PinHop::of_guard(guard)); }
   bool is_idle(Colour colour) const;
   bool is_overdue(const NodeId& guard) const;
   bool any_overdue(Colour colour) const;
@@ -90,11 +86,12 @@ class GuardWatch {
   bool is_marked_and_linked(const NodeId& guard) const;
   void watch_marked(const NodeId& guard);
   void probe(const NodeId& guard);
+  void await_answer(const NodeId& guard, Colour colour, Time due);
+  const RelayInfo* untried_standby(Colour colour) const;
   void try_standby(Colour colour);
   void outrun(Colour colour, Duration round_trip);
-  void set_failed(const NodeId& guard, bool failed);
+  void redial(const RelayInfo& guard, Duration patience);
   void forget(const NodeId& guard);
-  void report(const NodeId& guard);
 
   Scheduler& scheduler_;
   Random& random_;
@@ -106,8 +103,7 @@ class GuardWatch {
   const bool restarted_;
   // Only guards that are being probed or have failed.
   std::map<NodeId, Probe> probes_;
-  std::set<NodeId> cut_off_;
-  StallCheck stalls_{scheduler_, links_};
+  PinLoad load_{scheduler_, links_};
   std::map<NodeId, Timer> marked_;
   std::array<Rest, 2> rests_;
   Lifetime lifetime_;

@@ -186,7 +186,9 @@ void PinChoice::pass_over(const PinHop& pin, Duration hold) {
   }
   Hold& held = holds_.try_emplace(pin, scheduler_).first->second;
   if (scheduler_.now() > held.ends + kLongestHold) held.in_a_row = 0;
-  const Duration most = doubled(hold, held.in_a_row++, kLongestHold);
+  // A slow guard may fall silent and return several times in one spell.
+  if (!held.timer.running()) ++held.in_a_row;
+  const Duration most = doubled(hold, held.in_a_row - 1, kLongestHold);
   held.ends = scheduler_.now() + random_.between(most / 2, most);
   held.timer.start_at(held.ends, [this] { on_changed(); });
   on_changed();

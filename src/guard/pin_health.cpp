@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "base/log.h"
+
 namespace lh {
 namespace {
 
@@ -22,9 +24,9 @@ double PinHealth::Fading::share_left(Time now) const {
   return since ? std::exp(-in_seconds(now - *since) / in_seconds(kMemory)) : 0;
 }
 
-bool PinHealth::is_silent(const PinHop& pin) const {
+PinHealth::Record PinHealth::find(const PinHop& pin) const {
   const auto found = records_.find(pin);
-  return found != records_.end() && found->second.silent;
+  return found != records_.end() ? found->second : Record();
 }
 
 PinHealth::Verdict PinHealth::verdict(const PinHop& pin) const {
@@ -33,9 +35,7 @@ PinHealth::Verdict PinHealth::verdict(const PinHop& pin) const {
 }
 
 Duration PinHealth::lateness(const PinHop& pin) const {
-  const auto found = records_.find(pin);
-  if (found == records_.end()) return 0s;
-  const Record& record = found->second;
+  const Record record = find(pin);
   const Duration seen = std::max(record.mean.at(clock_.now()), record.overdue);
   return std::max(seen - kOwnDelaysInEcho * record.own_delay.at(clock_.now()), 0ns);
 }
@@ -53,8 +53,16 @@ void PinHealth::note_own_delay(const PinHop& pin, Duration delay) {
   peak = {std::max(peak.at(clock_.now()), std::min(delay, kLongestSample)), clock_.now()};
 }
 
-bool PinHealth::set_silent(const PinHop& pin, bool silent) {
-  return std::exchange(records_[pin].silent, silent) != silent;
+void PinHealth::note_probe(const PinHop& pin, bool answered) {
+  if (std::exchange(records_[pin].failed, !answered) == !answered) return;
+  if (pin.is_guard()) log::info("a guard {}", answered ? "answers again" : "does not answer");
+  on_changed();
+}
+
+void PinHealth::set_cut_off(const NodeId& guard, bool cut_off) {
+  if (std::exchange(records_[PinHop::of_guard(guard)].cut_off, cut_off) == cut_off) return;
+  log::info("a guard {}", cut_off ? "reaches no vanguard" : "reaches a vanguard again");
+  on_changed();
 }
 
 }  // namespace lh

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/callback.h"
 #include "base/scheduler.h"
 #include "crypto/signing.h"
 
@@ -27,11 +28,14 @@ class PinHealth {
   PinHealth(const Scheduler& clock, Duration limit) : clock_(clock), limit_(limit) {}
 
   Verdict verdict(const PinHop& pin) const;
-  bool is_silent(const PinHop& pin) const;
+  // It has failed a probe, or is a guard that is cut off.
+  bool is_silent(const PinHop& pin) const { return has_failed(pin) || find(pin).cut_off; }
+  bool has_failed(const PinHop& pin) const { return find(pin).failed; }
+  // It answers, but reaches no vanguard.
+  bool is_cut_off(const NodeId& guard) const { return find(PinHop::of_guard(guard)).cut_off; }
   // A recent mean of how much longer than the quickest its echoes took, or how overdue the next one
   // is, less what this node's own delays could explain.
   Duration lateness(const PinHop& pin) const;
-  Duration limit() const { return limit_; }
 
   // An echo took `excess` longer than the pin's quickest.
   void note_answer(const PinHop& pin, Duration excess);
@@ -39,8 +43,13 @@ class PinHealth {
   void note_overdue(const PinHop& pin, Duration excess) { records_[pin].overdue = excess; }
   // This node has run that late while it was timing the pin.
   void note_own_delay(const PinHop& pin, Duration delay);
-  // Returns whether that is news.
-  bool set_silent(const PinHop& pin, bool silent);
+  void note_probe(const PinHop& pin, bool answered);
+  // It is probed no more, so nothing would ever take a failure back.
+  void forget_probe(const PinHop& pin) { records_[pin].failed = false; }
+  void set_cut_off(const NodeId& guard, bool cut_off);
+
+  // A probe has changed what is known. It comes inside the call that says so.
+  Callback<> on_changed;
 
  private:
   // A duration that shrinks towards 0 with its age.
@@ -54,8 +63,11 @@ class PinHealth {
     Fading mean;
     Fading own_delay;
     Duration overdue{};
-    bool silent = false;
+    bool failed = false;
+    bool cut_off = false;
   };
+
+  Record find(const PinHop& pin) const;
 
   const Scheduler& clock_;
   const Duration limit_;

@@ -1,34 +1,74 @@
 #include "guard/pin_load.h"
 
 #include <algorithm>
-#include <cmath>
-#include <utility>
 
 namespace lh {
 namespace {
 
+// In cells a second. A guard that carries less than the first is slow, whatever it is asked for.
+// Less than the second fills no line that a host can work on.
 constexpr double kLight = 50;
-constexpr double kTimesUsual = 2;
-constexpr Duration kPeakMemory = 30s;
+constexpr double kIdle = 20;
+// More than a delayed acknowledgement adds to TCP's round trip.
+constexpr Duration kLeastQueue = 50ms;
+constexpr Duration kQueueLasts = 20s;
 constexpr Duration kUsualMemory = 10s;
 
 }  // namespace
 
-void PinLoad::note(double load, Time now) {
-  const Duration age = now - std::exchange(noted_, now);
-  peak_ = std::max(peak_ * std::exp(-in_seconds(age) / in_seconds(kPeakMemory)), load);
-  latest_ = load;
+bool PinLoad::has_room(const NodeId& guard, double load) const {
+  return load < std::max(kLight, links_.load(guard).room);
 }
 
-void PinLoad::note_answer(bool prompt, Time now) {
+void PinLoad::note_answer(const NodeId& guard, bool prompt) {
+  Record& record = records_[guard];
+  const Time now = clock_.now();
   // One answer after a long gap says little of that gap.
-  const Duration gap = std::min(now - std::exchange(answered_, now), kUsualMemory / 10);
-  if (!prompt) late_until_ = now + kUsualMemory;
-  if (now >= late_until_) usual_ += (latest_ - usual_) * in_seconds(gap) / in_seconds(kUsualMemory);
+  const Duration gap = std::min(now - std::exchange(record.answered, now), kUsualMemory / 10);
+  if (!prompt) record.late_until = now + kUsualMemory;
+  if (now < record.late_until) return;
+  record.usual +=
+      (links_.load(guard).rate - record.usual) * in_seconds(gap) / in_seconds(kUsualMemory);
 }
 
-bool PinLoad::is_light() const { return peak_ < kLight; }
+bool PinLoad::is_usual(const NodeId& guard, double load) {
+  return load < std::max(kLight, 2 * records_[guard].usual);
+}
 
-bool PinLoad::is_usual(double load) const { return load < std::max(kLight, kTimesUsual * usual_); }
+Duration PinLoad::longest_queue(const NodeId& except) const {
+  Duration longest{};
+  for (const Links::Load& load : links_.loads()) {
+    if (load.peer != except && load.queue >= kLeastQueue && load.backlog > load.queue)
+      longest = std::max(longest, load.queue);
+  }
+  return longest;
+}
+
+bool PinLoad::is_stall(const NodeId& guard, Duration round_trip) const {
+  return round_trip > links_.quickest(guard).value_or(round_trip) + kStall;
+}
+
+void PinLoad::note_queue(const NodeId& guard) {
+  records_[guard].queued_until = clock_.now() + kQueueLasts;
+}
+
+bool PinLoad::is_behind_queue(const NodeId& guard) {
+  const Links::Load load = links_.load(guard);
+  if (load.queue > kStall && load.rate >= kIdle) note_queue(guard);
+  return clock_.now() < records_[guard].queued_until;
+}
+
+bool PinLoad::forget_queue(const NodeId& guard) {
+  return clock_.now() < std::exchange(records_[guard].queued_until, {}) ||
+         longest_queue(guard) > kStall;
+}
+
+std::optional<Links::Load> PinLoad::queued_link(const NodeId& guard) const {
+  const Links::Load own = links_.load(guard);
+  for (const Links::Load& load : own.rate >= kIdle ? std::vector{own} : links_.loads()) {
+    if (load.queue >= kLeastQueue) return own.queue >= kLeastQueue ? own : load;
+  }
+  return std::nullopt;
+}
 
 }  // namespace lh

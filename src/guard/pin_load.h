@@ -1,31 +1,55 @@
 #pragma once
 
-#include "base/time.h"
+#include <map>
+
+#include "link/links.h"
 
 namespace lh {
 
-// What this node asks of one guard, and so at most of each vanguard behind it, in cells a second.
+// Whether this node's own load may be why a guard is late or silent. The far side chooses that
+// load, so whatever it can explain must neither move the node nor make it dial.
 class PinLoad {
  public:
-  void note(double load, Time now);
-  // The guard or a vanguard has answered an echo, under the load that was last noted.
-  void note_answer(bool prompt, Time now);
+  // A round trip this far past the quickest is a stall.
+  static constexpr Duration kStall = 500ms;
 
-  // It fades slowly, since a load that has stalled a link is not seen while it does so.
-  double peak() const { return peak_; }
-  // Even that is too little to fill any line.
-  bool is_light() const;
-  // It is light, or not much more than they have carried while they were prompt.
-  bool is_usual(double load) const;
+  PinLoad(const Scheduler& clock, const Links& links) : clock_(clock), links_(links) {}
+
+  // Whether that load is light, or under half of what the guard has been seen to carry. What is
+  // merely usual will not do, since a load that grows slowly becomes so.
+  bool has_room(const NodeId& guard, double load) const;
+  // The guard or a vanguard has answered an echo.
+  void note_answer(const NodeId& guard, bool prompt);
+  // Whether that load is light, or under twice what they have lately carried while prompt. The room
+  // may be from a better hour.
+  bool is_usual(const NodeId& guard, double load);
+  // The longest that TCP shows on a link whose load could have made it, or 0. It may be on this
+  // node's line, and so hold up the other colour's guard too.
+  Duration longest_queue(const NodeId& except = {}) const;
+
+  // A load that fills a line loses packets, and TCP then waits for a multiple of the queue that it
+  // last saw. The line may be clear long before that, so these remember such a queue.
+  void note_queue(const NodeId& guard);
+  [[nodiscard]] bool is_behind_queue(const NodeId& guard);
+  // Its link has ended. Returns whether it may have been behind a queue.
+  [[nodiscard]] bool forget_queue(const NodeId& guard);
+  bool is_stall(const NodeId& guard, Duration round_trip) const;
+  // The link that shows a queue which this guard's may have met. A dial or an idle link backs off
+  // too, and only the other guards' links show the line that it met.
+  std::optional<Links::Load> queued_link(const NodeId& guard) const;
 
  private:
-  double latest_ = 0;
-  double peak_ = 0;
-  double usual_ = 0;
-  Time noted_;
-  Time answered_;
-  // A flood is prompt now and then, and must not become what is usual.
-  Time late_until_;
+  struct Record {
+    double usual = 0;
+    Time answered;
+    // A flood is prompt now and then, and must not become what is usual.
+    Time late_until;
+    Time queued_until;
+  };
+
+  const Scheduler& clock_;
+  const Links& links_;
+  std::map<NodeId, Record> records_;
 };
 
 }  // namespace lh

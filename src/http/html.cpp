@@ -7,11 +7,16 @@ namespace {
 
 constexpr std::string_view kStyle =
     ":root{color-scheme:light dark}"
-    "body{font:1.1rem/1.5 system-ui,sans-serif;max-width:38rem;margin:12vh auto;padding:0 1.5rem}"
+    "body{font:1.1rem/1.5 system-ui,sans-serif;max-width:38rem;margin:8vh auto;padding:0 1.5rem}"
     "h1{font-size:1.6rem;line-height:1.25}h1,code,td{overflow-wrap:anywhere}"
     "table{width:100%;border-collapse:collapse}td{padding:.4rem 0;border-top:1px solid #8884}"
     "td+td{text-align:right;white-space:nowrap;padding-left:1rem}"
-    "input,button{font:inherit;max-width:100%}button{padding:.4rem 1.4rem}"
+    "input,button,textarea,::file-selector-button{font:inherit;max-width:100%}"
+    "button{padding:.4rem 1.4rem}label{display:block;font-weight:600}"
+    "textarea,[type=text],progress,iframe{width:100%;box-sizing:border-box}"
+    "textarea,[type=text]{padding:.4rem}fieldset,iframe{border:0;margin:0;padding:0;min-width:0}"
+    "[tabindex='-1']{outline:0}[role=status],[role=alert]{font-weight:600}"
+    "nav{margin-top:1rem}"
     "footer{margin-top:2.5rem;font-size:.9rem;opacity:.7}";
 
 }  // namespace

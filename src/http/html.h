@@ -3,7 +3,7 @@
 #include <string>
 #include <string_view>
 
-// The few pages that Lanternhouse itself shows. None has a script, or loads anything.
+// The few pages that Lanternhouse itself shows. None needs a script.
 namespace lh {
 
 // For an element's content or a quoted attribute.

@@ -29,6 +29,7 @@ class DialPace {
     probes_.spend(now);
     return free;
   }
+  [[nodiscard]] bool may_probe(Time now) { return probes_.try_spend(now); }
   // Whether a point may be sent a cell to say that its service is stopping. Those of thousands
   // would hold up the streams that are finishing.
   [[nodiscard]] bool may_withdraw(Time now) { return withdrawals_.try_spend(now); }

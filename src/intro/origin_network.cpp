@@ -13,10 +13,11 @@ constexpr int kAttempts = 3;
 class DialledCircuit final : public PointCircuit {
  public:
   DialledCircuit(Origin& origin, Colour colour, const NodeId& relay)
-      : dial_(std::make_unique<Dial>(
+      : origin_(origin),
+        colour_(colour),
+        dial_(std::make_unique<Dial>(
             origin, colour, relay,
-            wire::ToIntroPoint{wire::encode<wire::IntroRequest>(wire::Attend{})},
-            origin.overloaded(colour) ? 1 : kAttempts)) {
+            wire::ToIntroPoint{wire::encode<wire::IntroRequest>(wire::Attend{})}, kAttempts)) {
     dial_->on_failed = [this] { on_closed(); };
     dial_->on_reply = [this](std::unique_ptr<Circuit> circuit, ByteSpan reply) {
       if (!reply.empty()) return;
@@ -33,7 +34,24 @@ class DialledCircuit final : public PointCircuit {
   void send(ByteSpan message) override { circuit_->send(message); }
   bool backed_up() const override { return circuit_->backed_up(); }
 
+  bool await_answer(Duration least, const Task& stalled) override {
+    if (!origin_.roster().has_started(Capability::kSteady)) return false;
+    const auto hops = static_cast<double>(circuit_->path().size());
+    overdue_.start(std::max(origin_.patience(colour_, hops), least), [this, stalled] {
+      origin_.when_pins_answer(colour_, circuit_->path(), wait_.guard(stalled));
+    });
+    return true;
+  }
+  void note_answer() override {
+    overdue_.stop();
+    wait_.renew();
+  }
+
  private:
+  Origin& origin_;
+  const Colour colour_;
+  Timer overdue_{origin_.loop()};
+  Lifetime wait_;
   std::unique_ptr<Dial> dial_;
   std::unique_ptr<Circuit> circuit_;
 };

@@ -1,6 +1,7 @@
 #include "intro/point.h"
 
 #include "base/backoff.h"
+#include "base/log.h"
 #include "wire/codec.h"
 
 namespace lh {
@@ -20,6 +21,7 @@ constexpr Duration kLongestPause = 30s;
 constexpr Duration kOfflinePause = 2s;
 // A slow line is strained for good, and must still be rid of a relay that will not have it.
 constexpr Duration kLongestExcuse = 10min;
+constexpr Duration kLateOnTheWay = 150ms;
 constexpr Duration kUsualDial = 1s;
 // Its own, and one to each directory for the descriptor that lists it.
 constexpr std::size_t kCircuitsForNewPoint = 6;
@@ -148,6 +150,8 @@ void Point::dial() {
   circuit_ = context_.network.dial(relay_);
   circuit_->on_open = [this] {
     open_ = true;
+    registered_at_ = context_.scheduler.now();
+    if (std::exchange(was_slow_, false)) await_answer();
     circuit_->send(
         std::visit([](const auto& it) { return wire::encode<wire::FromHost>(it); }, registration_));
     timer_.start(kRegisterWithin, [this] { lose(); });
@@ -161,6 +165,30 @@ void Point::probe() {
     circuit_->send(wire::encode<wire::FromHost>(wire::Probe{}));
     await_echo(context_.scheduler.now());
   });
+}
+
+void Point::check() {
+  if (!registered() || checked_under_ || !context_.pace.may_probe(context_.scheduler.now())) return;
+  if (await_answer()) circuit_->send(wire::encode<wire::FromHost>(wire::Probe{}));
+}
+
+// It goes by this point's own best, so that none is left for being far away.
+bool Point::await_answer() {
+  const auto stalled = [this] {
+    if (checked_under_ >= wire::kLeastCrowd) return;
+    log::debug("the way to an introduction point is slow, so it is dialled again");
+    was_slow_ = true;
+    lose();
+  };
+  if (!quickest_ || !circuit_->await_answer(2 * *quickest_, stalled)) return false;
+  checked_under_ = 0;
+  return true;
+}
+
+void Point::end_check() {
+  if (!std::exchange(checked_under_, std::nullopt)) return;
+  circuit_->note_answer();
+  epoch_ = Time::max();
 }
 
 void Point::await_echo(Time sent) {
@@ -185,21 +213,29 @@ void Point::hear(ByteSpan message) {
   timer_.stop();
   if (const auto* hearing = std::get_if<wire::Hearing>(&*decoded)) {
     heard_ = hearing->heard;
+    end_check();
     return on_change();
   }
   if (auto* batch = std::get_if<wire::Introductions>(&*decoded)) {
     const std::size_t count = batch->forwarded.size();
+    if (checked_under_) *checked_under_ += count + batch->waiting + batch->turned_away;
+    const Time shown = context_.scheduler.now() - std::chrono::milliseconds(batch->clock_ms);
+    came_late_ = shown - kLateOnTheWay > epoch_;
+    epoch_ = std::min(epoch_, shown);
     return desk_->take(std::move(*batch)) ? on_introductions(count) : lose();
   }
   place_review_.stop();
   place_.reset();
+  end_check();
+  quickest_ =
+      std::min(quickest_.value_or(Duration::max()), context_.scheduler.now() - registered_at_);
   failed_dials_ = 0;
   desk_ = std::make_shared<Desk>(context_.scheduler, context_.admission, context_.receiver,
                                  *circuit_, key_);
   if (withdrawn_) desk_->withdraw(false);
   offer_early_key();
   ever_registered_ = heard_ = true;
-  registered_at_ = context_.scheduler.now();
+  registered_at_ = epoch_ = context_.scheduler.now();
   on_change();
 }
 
@@ -218,6 +254,7 @@ void Point::lose() {
   place_.reset();
   desk_.reset();
   circuit_.reset();
+  checked_under_.reset();
   open_ = false;
   offered_ = false;
 

@@ -57,6 +57,8 @@ class Point {
   // Its key should be replaced, because its replay memory is filling.
   bool worn() const { return key_->replays.nearly_full(); }
   bool spent() const { return key_->replays.full(); }
+  // The last introductions took much longer on their way than the quickest have.
+  bool came_late() const { return came_late_; }
   bool pressed() const { return desk_ && desk_->pressed(); }
 
   // A point that needs a circuit says so by `on_change`, and dials once it is given a turn.
@@ -73,6 +75,9 @@ class Point {
   // Asks the relay whether a registration's circuit still works, and gives that up if no answer
   // comes. Nothing else shows a frozen relay on an idle circuit.
   void probe();
+  // The same for a circuit that there is reason to doubt. It is given up as soon as the answer is
+  // overdue, unless that may be the doing of the host's pins, or of introductions that fill it.
+  void check();
   bool probing() const { return registered() && timer_.running(); }
   // Tells the relay that the service is stopping.
   void withdraw();
@@ -100,6 +105,8 @@ class Point {
   void dial();
   void review_place();
   void await_echo(Time sent);
+  bool await_answer();
+  void end_check();
   void hear(ByteSpan message);
   void lose();
 
@@ -116,11 +123,21 @@ class Point {
   bool offered_ = false;
   bool ever_registered_ = false;
   bool heard_ = true;
+  // Its last circuit failed a check, so the next must show that the relay was not why.
+  bool was_slow_ = false;
+  bool came_late_ = false;
+  // When the point's clock read 0, going by its quickest message since a check was last passed.
+  Time epoch_ = Time::max();
   bool withdrawn_ = false;
   Time trusted_until_{};
+  // During a `check`: how many introductions have come since it began.
+  std::optional<std::size_t> checked_under_;
   Turn turn_ = Turn::kNone;
   Time dialled_at_{};
+  // Until the point has answered, when the registration left.
   Time registered_at_{};
+  // The least that a registration has taken.
+  std::optional<Duration> quickest_;
   Time excused_until_ = Time::max();
   int strikes_ = 0;
   // Since it was last registered, whether or not they were excused.

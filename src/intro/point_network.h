@@ -14,6 +14,12 @@ class PointCircuit {
   // Whether its link has a queue already, in which a join would only wait.
   virtual bool backed_up() const { return false; }
 
+  // Something is about to be sent that the point answers at once. `stalled` runs if that is
+  // overdue, has taken `least`, and the host's pins are then prompt, so that the delay is further
+  // on. False if it cannot tell.
+  virtual bool await_answer(Duration /*least*/, const Task& /*stalled*/) { return false; }
+  virtual void note_answer() {}
+
   // The point has answered wire::Attend.
   Callback<> on_open;
   Callback<ByteSpan> on_message;

@@ -11,8 +11,11 @@ constexpr Duration kLongestTerm = 24h;
 // For clients that have the old descriptor.
 constexpr Duration kRetiredFor = 10min;
 
-// How long a descriptor waits for points that are on their way, to save a revision.
+// How long a descriptor waits for points that are on their way, to save a revision. Where relays
+// are full, dials are slow and uneven, so a new service waits this many times as long as its first
+// took.
 constexpr Duration kGather = 1s;
+constexpr int kFirstDialsInGather = 3;
 constexpr Duration kLongestStart = 10s;
 constexpr Duration kCalmReview = 1min;
 constexpr Duration kShortReview = 1s;
@@ -167,6 +170,11 @@ void PointSet::review() {
     entry.down_since = down ? std::min(entry.down_since, now) : Time::max();
   }
   const auto is_registered = [](const Entry& entry) { return entry.point.registered(); };
+  // What broke the others may have frozen the last.
+  const auto registered = std::ranges::count_if(points_, is_registered);
+  if (std::exchange(registered_, registered) > registered && registered <= 1) {
+    for (Entry& entry : points_) entry.point.check();
+  }
   bare_since_ =
       std::ranges::any_of(points_, is_registered) ? Time::max() : std::min(bare_since_, now);
   if (context_.network.online()) {
@@ -284,7 +292,11 @@ void PointSet::add(const NodeId& relay, Time ends, const std::optional<PointSecr
   Point& point = points_.emplace_back(context_, relay, ends, secrets).point;
   if (withdrawn_) point.withdraw();
   point.on_change = [this] { review_soon(); };
-  point.on_introductions = [this, &point](std::size_t count) { weigh_load(count, point); };
+  point.on_introductions = [this, &point](std::size_t count) {
+    weigh_load(count, point);
+    // Visitors go around a slow point, which costs less than a new circuit unless they are many.
+    if (point.came_late() && popular()) point.check();
+  };
 }
 
 // A session that has lost its path has only so long to resume through a point, which is less than
@@ -332,19 +344,20 @@ void PointSet::announce(bool waited) {
     listed_ = std::move(ready);
     start_.reset();
   } else if (!gather_.running()) {
-    gather_.start(kGather, [this] { announce(!is_worth_gathering()); });
+    const Duration so_far = start_ ? context_.scheduler.now() - *begun_ : 0s;
+    gather_.start(std::clamp(kFirstDialsInGather * so_far, kGather, kLongestStart),
+                  [this] { announce(!is_worth_gathering()); });
   }
   on_change();
 }
 
-// Under strain a dial takes seconds, and a second revision costs more than all the points together.
-// It also ends the first, so a new service would be found no sooner for not waiting.
+// A second revision costs more than all the points together. It also ends the first,
+// so a new service would be found no sooner for not waiting.
 bool PointSet::is_worth_gathering() const {
   const auto is_coming = [](const Entry& entry) {
     return entry.point.hopeful() && !entry.point.ever_registered();
   };
-  return !context_.pace.gate().is_calm() && (start_ || working(listed_) > 0) &&
-         std::ranges::any_of(points_, is_coming);
+  return (start_ || working(listed_) > 0) && std::ranges::any_of(points_, is_coming);
 }
 
 void PointSet::weigh_load(std::size_t introductions, const Point& point) {

@@ -103,6 +103,8 @@ class PointSet {
   std::size_t wanted_ = kUsualPoints;
   bool frozen_ = false;
   bool withdrawn_ = false;
+  // How many were registered at the last review.
+  std::ptrdiff_t registered_ = 0;
   // Since when none has been registered.
   Time bare_since_ = Time::max();
   Entries points_;

@@ -45,6 +45,8 @@ std::size_t Channel::company() const { return link_ != nullptr ? link_->channels
 
 Duration Channel::link_delay() const { return link_ != nullptr ? link_->delay() : 0s; }
 
+Channel::Source Channel::source() const { return link_ != nullptr ? link_->source_ : Source(); }
+
 std::size_t Channel::held_up() const { return link_ != nullptr ? link_->held_up() : 0; }
 
 std::optional<Digest> Channel::link_transcript() const {

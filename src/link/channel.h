@@ -77,6 +77,12 @@ class Channel {
 
   // Tells links apart, and is null once the channel has ended.
   const Link* link() const { return link_; }
+  struct Source {
+    // The same for all links that were accepted from one public subnet, and else for one link.
+    std::size_t id = 0;
+    Time linked_at{};
+  };
+  Source source() const;
   // How many channels its link has.
   std::size_t company() const;
   // How long the first of its link's quiet channels has waited for the bandwidth limit.
@@ -113,6 +119,8 @@ class Channel {
   Time busy_until_;
   // Since its queue was last empty.
   std::uint8_t sent_in_a_row_ = 0;
+  // Counted only while it is young.
+  std::uint8_t sent_ = 0;
   std::size_t kept_ = 0;
   Time kept_since_;
   Lane* lane_ = nullptr;

@@ -35,7 +35,7 @@ Link::Link(Links& links, const std::optional<NodeId>& peer)
     : links_(links),
       peer_(peer),
       dialled_(peer.has_value()),
-      silence_(links.loop_),
+      silence_limit_(links.loop_),
       last_heard_(links.loop_.now()),
       next_id_(dialled_ ? 1 : 2),
       notice_wait_(links.loop_) {}
@@ -63,18 +63,19 @@ void Link::dial(std::vector<Endpoint> addresses) {
     links_.versions_.dial_failed(*peer_, *handshake_, links_.loop_.now());
     close(cause);
   };
-  asked_at_ = links_.loop_.now();
-  silence_.start(dial_limit(addresses.empty()), [failed] { failed(Cause::kSilent); });
-  const auto done = [this, failed](std::optional<LinkHandshake::Result> result) {
+  silence_limit_.start(dial_limit(addresses.empty()), [failed] { failed(Cause::kSilent); });
+  const auto done = [this, failed,
+                     began = links_.loop_.now()](std::optional<LinkHandshake::Result> result) {
     if (!result) return failed(Cause::kEnded);
     links_.versions_.dial_worked();
     links_.silent_.erase(*peer_);
     links_.named_.emplace(*peer_, this);
     if (links_.identity_) links_.dialled_.push_back(weak_from_this());
     start(std::move(*result));
-    // TCP's handshake, then ours. A proxy may have needed no time for the first.
-    const Duration taken = links_.loop_.now() - asked_at_;
-    quickest_.lower_to(proxy_window_ ? taken : taken / 2);
+    // TCP's handshake, then ours. On an origin's line, a proxy or a middlebox may answer the first.
+    const Duration taken = links_.loop_.now() - began;
+    const Duration ours = links_.loop_.now() - *std::exchange(timed_since_, std::nullopt);
+    min_rtt_.lower_to(links_.identity_ ? taken / 2 : ours);
     smooth_round_trip(taken / 2);
     // The peer learns from our first frame that the handshake was no replay.
     if (links_.identity_ && !has_cells()) notify({0, wire::kIdlePong});
@@ -86,19 +87,21 @@ void Link::dial(std::vector<Endpoint> addresses) {
                    ? std::make_unique<LinkHandshake>(*options.route, own, *peer_, address, done)
                    : std::make_unique<LinkHandshake>(links_.loop_, own, *peer_, address,
                                                      options.source, done);
-  handshake_->on_sent = std::bind_front(&Links::count_handshake, &links_);
+  handshake_->on_sent = [this](std::size_t bytes) {
+    timed_since_ = links_.loop_.now();
+    links_.count_handshake(bytes);
+  };
 }
 
 void Link::accept(std::unique_ptr<Socket> socket) {
-  silence_.start(kAcceptLimit, [this] { close(); });
+  silence_limit_.start(kAcceptLimit, [this] { close(); });
   const auto done = [this](std::optional<LinkHandshake::Result> result) {
     if (!result) {
       links_.versions_.accept_failed(*handshake_, links_.loop_.now());
       return close();
     }
-    asked_at_ = links_.loop_.now();
-    claimed_ = result->claimed;
-    if (!claimed_) silence_.stop();
+    if (result->claimed) claim_ = {*result->claimed, links_.loop_.now()};
+    if (!claim_) silence_limit_.stop();
     start(std::move(*result));
   };
   handshake_ = std::make_unique<LinkHandshake>(*links_.identity_, std::move(socket), done);
@@ -112,7 +115,7 @@ void Link::start(LinkHandshake::Result result) {
     proxy_window_ = std::make_unique<ProxyWindow>();
   // A guard that dies ends all its users' links at once. A reset is one packet for each, while an
   // orderly close is four, and both kernels repeat those for minutes if they fill the line.
-  if (!dialled_ && !claimed_) stream_->socket().reset_on_close(true);
+  if (!dialled_ && !claim_) stream_->socket().reset_on_close(true);
   transcript_ = result.transcript;
   handshake_.reset();
   await_cells();
@@ -122,7 +125,7 @@ void Link::start(LinkHandshake::Result result) {
 void Link::close(Cause cause) {
   if (std::exchange(closed_, true)) return;
   const auto self = shared_from_this();
-  silence_.stop();
+  silence_limit_.stop();
   notice_wait_.stop();
   // Or the kernel would go on sending what is left, for minutes, to a peer that is gone or full.
   if (cause == Cause::kSilent && stream_) stream_->socket().reset_on_close(true);
@@ -153,40 +156,40 @@ std::unique_ptr<Channel> Link::open(Topic topic) {
 
 void Link::probe(std::function<void(bool)> done) {
   probes_.push_back(std::move(done));
-  if (established() && !pinged_) ping();
+  if (established() && !silence_.awaits_pong()) ping();
 }
 
 void Link::await_answer() {
-  if (silence_.running()) return;
+  if (silence_limit_.running()) return;
   const bool in_mesh = peer_ && links_.is_relay(*peer_);
   const Duration wait = std::max(in_mesh ? kRelaysAnswerWait : kAnswerWait, 3 * round_trip_);
-  silence_.start(wait + stretched(lagging() ? 1s : 0s), [this, in_mesh] {
-    stalled_ = is_held_up();
+  silence_limit_.start(wait + stretched(lagging() ? 1s : 0s), [this, in_mesh] {
+    silence_.stalled = is_held_up();
     if (!in_mesh) return ping(kAnswerWait / 2);
-    silence_.start(kRostersTurn, [this] { ping(); });
+    silence_limit_.start(kRostersTurn, [this] { ping(); });
   });
 }
 
 void Link::time_round_trip() {
   // While one is unanswered it is repeated, so that the first pong is the one that is timed.
-  if (!std::exchange(timing_, true)) {
-    asked_at_ = links_.loop_.now();
+  if (!timed_since_) {
+    timed_since_ = links_.loop_.now();
     ping_ = (ping_ + 2) % kPingNumbers;
   }
   notify({0, ping_});
 }
 
 void Link::take_round_trip(Duration sample) {
-  quickest_.lower_to(sample);
-  quickest_.watch(sample, last_heard_);
+  min_rtt_.lower_to(sample);
+  min_rtt_.watch(sample, last_heard_);
   if (const auto due = std::exchange(pong_due_, std::nullopt))
     links_.lag_.record(*due, last_heard_);
   smooth_round_trip(sample);
 }
 
 void Link::time_answer(Duration taken) {
-  if (proxy_window_) quickest_.lower_to(taken);  // Its dial gave only a bound.
-  quickest_.watch(taken, links_.loop_.now());
+  if (!links_.identity_) min_rtt_.lower_to(taken);  // Its dial gave only a bound.
+  min_rtt_.watch(taken, links_.loop_.now());
 }
 
 // Every limit on silence grows with the round trip, and it is seldom measured. So a sample that may
@@ -199,7 +202,7 @@ void Link::smooth_round_trip(Duration sample) {
 }
 
 void Link::sample_lag() {
-  if (timing_) return;
+  if (timed_since_) return;
   links_.lag_.expect(pong_due_.emplace(links_.loop_.now() + quickest()));
   time_round_trip();
 }
@@ -214,7 +217,8 @@ Duration Link::stretched(Duration limit) const {
 
 // While TCP is repeating something, a ping would only queue behind that.
 void Link::ping(Duration waited) {
-  if (!std::exchange(pinged_, true)) pinged_at_ = links_.loop_.now();
+  if (!silence_.awaits_pong()) silence_.pinged_at = links_.loop_.now();
+  silence_.ping = Silence::Ping::kAwaitingPong;
   const bool sends = !is_held_up();
   if (sends) time_round_trip();
   const Duration wait = (links_.identity_ ? kRelaysWait : kOriginsWait) - waited + 4 * round_trip_;
@@ -224,13 +228,13 @@ void Link::ping(Duration waited) {
 // A cut and a full queue look the same from here, and to close a link for a queue would add a dial
 // and the rebuilding of its circuits to that queue. So the roster gets time to say which it is.
 void Link::await_pong(Duration wait, bool sent) {
-  silence_.start(wait, [this, sent] {
+  silence_limit_.start(wait, [this, sent] {
     const auto self = shared_from_this();
     read();  // It may be this process that was stopped.
-    if (!pinged_ || closed_) return;
-    stalled_ = is_held_up();
-    const bool ignored = sent && !stalled_;
-    const bool too_long = links_.loop_.now() >= pinged_at_ + kLongestSilence;
+    if (!silence_.awaits_pong() || closed_) return;
+    silence_.stalled = is_held_up();
+    const bool ignored = sent && !silence_.stalled;
+    const bool too_long = links_.loop_.now() >= silence_.pinged_at + kLongestSilence;
     ignored || too_long || links_.is_presumed_dead(*this) ? close(Cause::kSilent) : ping();
   });
 }
@@ -240,8 +244,8 @@ bool Link::is_held_up() const {
 }
 
 void Link::doubt() {
-  doubted_ = true;
-  if (pinged_ || is_held_up()) ping();
+  silence_.marked = true;
+  if (silence_.awaits_pong() || is_held_up()) ping();
 }
 
 // The authorities have done the waiting, unless this link has been heard meanwhile.
@@ -252,11 +256,11 @@ Duration Link::wait_if_marked() const {
 
 void Link::heard() {
   links_.last_heard_ = last_heard_ = links_.loop_.now();
-  silence_.stop();
-  pinged_ = doubted_ = stalled_ = suspect_ = false;
-  if (claimed_) {
-    peer_ = std::exchange(claimed_, std::nullopt);
-    take_round_trip(last_heard_ - asked_at_);
+  silence_limit_.stop();
+  silence_ = {};
+  if (const auto claim = std::exchange(claim_, std::nullopt)) {
+    peer_ = claim->id;
+    take_round_trip(last_heard_ - claim->answered_at);
     links_.remember(*this);
   }
   for (auto& done : std::exchange(probes_, {})) {

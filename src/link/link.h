@@ -2,11 +2,12 @@
 
 #include "link/channel.h"
 #include "link/channel_table.h"
-#include "link/flight.h"
+#include "link/congestion_window.h"
 #include "link/frame_stream.h"
 #include "link/link_handshake.h"
+#include "link/min_rtt.h"
 #include "link/proxy_window.h"
-#include "link/quickest.h"
+#include "link/throughput.h"
 #include "wire/link.h"
 
 namespace lh {
@@ -15,7 +16,7 @@ class Links;
 
 // One connection to a neighbour and the channels on it. Only Links and Channel use this. An idle
 // link holds no buffer and sends nothing.
-class Link final : public Flight::Member, public std::enable_shared_from_this<Link> {
+class Link final : public CongestionWindow::Member, public std::enable_shared_from_this<Link> {
  public:
   enum class Cause { kEnded, kSilent };
 
@@ -38,7 +39,7 @@ class Link final : public Flight::Member, public std::enable_shared_from_this<Li
   void probe(std::function<void(bool)> done);
   // The smoothed round trip of the handshake and of pings.
   Duration round_trip() const { return round_trip_; }
-  Duration quickest() const override { return quickest_.get(); }
+  Duration quickest() const override { return min_rtt_.get(); }
   // The peer has answered something other than a ping.
   void time_answer(Duration taken);
   std::optional<Duration> overdue(Duration age) const override {
@@ -72,6 +73,24 @@ class Link final : public Flight::Member, public std::enable_shared_from_this<Li
     std::uint32_t channel;
     std::uint32_t cells;
   };
+  // What has been made of the peer's silence. Anything that it sends clears this.
+  struct Silence {
+    // One for a suspect waits for its turn in the ProbeBudget.
+    enum class Ping : std::uint8_t { kNone, kAwaitingTurn, kAwaitingPong };
+    bool awaits_pong() const { return ping == Ping::kAwaitingPong; }
+
+    Ping ping = Ping::kNone;
+    // The roster has marked the peer down.
+    bool marked = false;
+    // TCP has long been unable to deliver. The link keeps its circuits, and gets no new ones.
+    bool stalled = false;
+    Time pinged_at;
+  };
+  // Who a caller says that it is, until its first frame shows that the handshake was no replay.
+  struct Claim {
+    NodeId id;
+    Time answered_at;
+  };
   using Sent = std::vector<std::pair<std::uint32_t, std::size_t>>;
 
   Duration dial_limit(bool last_address) const;
@@ -92,7 +111,6 @@ class Link final : public Flight::Member, public std::enable_shared_from_this<Li
 
   void await_cells();
   void read();
-  void count_carried(std::size_t cells);
   bool receive(MutableBytes cell);
   bool receive_open(std::uint32_t id, std::uint8_t topic, CellBody body);
   bool may_follow(std::uint32_t id);
@@ -135,16 +153,6 @@ class Link final : public Flight::Member, public std::enable_shared_from_this<Li
   std::optional<NodeId> peer_;
   const bool dialled_;
   bool closed_ = false;
-  bool pinged_ = false;
-  // Nothing has come since the roster marked its peer down.
-  bool doubted_ = false;
-  // TCP has long been unable to deliver. It keeps its circuits, and gets no new ones.
-  bool stalled_ = false;
-  // At the last look, TCP had data to deliver and had long heard nothing.
-  bool stuck_ = false;
-  // It waits for its turn in the ProbeBudget.
-  bool suspect_ = false;
-  bool timing_ = false;
   Tracer::Label notices_label_{};
   // For Links: whether it is in line to write, whether to a relay, its key in their table, and whom
   // it counts against.
@@ -154,6 +162,7 @@ class Link final : public Flight::Member, public std::enable_shared_from_this<Li
   bool was_listed_ = false;
   std::uint64_t number_ = 0;
   std::optional<std::pair<std::size_t, std::size_t>> origin_;
+  Channel::Source source_;
   // The last of Links' turns for bulk that it had.
   std::uint64_t bulk_turn_ = 0;
 
@@ -162,23 +171,23 @@ class Link final : public Flight::Member, public std::enable_shared_from_this<Li
   // Null unless the socket ends at a proxy.
   std::unique_ptr<ProxyWindow> proxy_window_;
   Digest transcript_;
-  std::optional<NodeId> claimed_;
+  std::optional<Claim> claim_;
   std::size_t buffered_ = 0;
   Time buffered_since_;
 
-  Timer silence_;
+  Silence silence_;
+  Timer silence_limit_;
   Time last_heard_;
-  // See Links::Load.
-  Rate carried_{2s};
-  std::uint64_t cells_carried_ = 0;
-  Time asked_at_;
-  Time pinged_at_;
+  // Only at an origin.
+  Throughput throughput_;
+  // When the greeting or the ping that is being timed was made.
+  std::optional<Time> timed_since_;
   // Of a ping that samples the lag.
   std::optional<Time> pong_due_;
   // The number of the ping that was last timed.
   std::uint32_t ping_ = wire::kFirstPing;
   Duration round_trip_{};
-  Quickest quickest_;
+  MinRtt min_rtt_;
   std::vector<std::function<void(bool)>> probes_;
 
   ChannelTable channels_;

@@ -30,7 +30,7 @@ void Link::read() {
       // Talking does not make what a peer leaves unread any younger.
       if (!stream_->blocked()) buffered_since_ = last_heard_;
     }
-    count_carried(cells.size() / kCellSize);
+    if (!links_.identity_) throughput_.count_received(last_heard_, cells.size() / kCellSize);
     for (; cells.size() >= kCellSize; cells = cells.subspan(kCellSize)) {
       const MutableBytes cell = cells.first(kCellSize);
       if (!(traced ? receive_traced(cell) : receive(cell)) || closed_) return false;
@@ -40,12 +40,6 @@ void Link::read() {
   if (!fine || notices_.size() > kMostNotices) return close();
   count_buffers();
   links_.keep_to_budget();
-}
-
-void Link::count_carried(std::size_t cells) {
-  if (links_.identity_) return;
-  carried_.count(last_heard_, static_cast<double>(cells));
-  cells_carried_ += cells;
 }
 
 bool Link::receive(MutableBytes cell) {
@@ -112,9 +106,10 @@ bool Link::receive_notice(Notice notice) {
     if (wire::is_ping(notice.cells)) notify({0, wire::pong_for(notice.cells)});
     if (proxy_window_ && proxy_window_->hear(notice.cells, last_heard_)) links_.line_up(*this);
     // A pong that was read before its ping was made is a peer's guess.
-    if (notice.cells == wire::pong_for(ping_) && last_heard_ >= asked_at_ &&
-        std::exchange(timing_, false)) {
-      take_round_trip(last_heard_ - asked_at_);
+    if (notice.cells == wire::pong_for(ping_) && timed_since_ && last_heard_ >= *timed_since_) {
+      const Duration taken = last_heard_ - *timed_since_;
+      timed_since_.reset();
+      take_round_trip(taken);
     }
     return true;
   }
@@ -141,7 +136,6 @@ bool Link::receive_notice(Notice notice) {
   }
   if (notice.cells > Window::kMost - channel->credit_) return false;
   channel->credit_ += notice.cells;
-  count_carried(notice.cells);
   join_lane(*channel);
   return true;
 }

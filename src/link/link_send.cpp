@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kCellCost = 10ms;
 constexpr std::uint8_t kQuietCells = 32;
 constexpr Duration kQuietBurst = kQuietCells * kCellCost;
+// Enough to build a circuit and to make a short request on it.
+constexpr std::uint8_t kYoungCells = 16;
 // Bulk gets one cell in this many, so that a crowd of quiet channels cannot starve it.
 constexpr int kBulkShare = 8;
 // Behind a crowd of handshakes, one cell in each turn would multiply the wait by the cells held.
@@ -39,7 +41,7 @@ void Link::enqueue(Channel& channel) {
   if (links_.loop_.tracer() != nullptr) label_cell(channel);
   if (channel.lane_ == nullptr) join_lane(channel);
   // This ping rides with the cell, and so needs no budget.
-  if (doubted_ && !pinged_) ping();
+  if (silence_.marked && !silence_.awaits_pong()) ping();
 }
 
 void Link::release(Channel& channel, std::size_t cells, std::size_t backlog) {
@@ -145,6 +147,7 @@ Tracer::Label Link::take_notices(MutableBytes cell) {
   std::fill(cell.begin(), cell.end(), 0);
   cell[wire::kCommandAt] = static_cast<std::uint8_t>(wire::CellCommand::kNotices);
   write_notices(cell.subspan(kCellHeaderSize));
+  ++links_.traffic_.brief_cells;
   return notices_label_;
 }
 
@@ -177,6 +180,7 @@ std::optional<Tracer::Label> Link::take_cell(MutableBytes into, Order order, Sen
     std::copy_n(last_words_.front().bytes.data(), kCellSize, into.data());
     const Tracer::Label label = last_words_.front().label;
     links_.recycle(last_words_, 1);
+    ++links_.traffic_.brief_cells;
     return label;
   }
   if (notices_.size() > wire::kNoticesInFrame) return take_notices(into);
@@ -194,6 +198,10 @@ std::optional<Tracer::Label> Link::take_cell(MutableBytes into, Order order, Sen
   links_.recycle(channel.queue_, 1);
   --channel.credit_;
   links_.lag_.count_cell(bulk);
+  const bool young = channel.sent_ < kYoungCells;
+  if (young) ++channel.sent_;
+  if (young || (channel.queue_.empty() && channel.sent_in_a_row_ == 0))
+    ++links_.traffic_.brief_cells;
   const Time now = links_.turn_began_;
   if (const auto ping = proxy_window_ ? proxy_window_->send(now) : std::nullopt) {
     notify_in_passing({0, *ping});
@@ -249,6 +257,7 @@ std::size_t Link::write(std::size_t most, Order order) {
   }
   if (total == 0) return 0;
   stream_->count_sent(total, links_.turn_began_);
+  if (!links_.identity_) throughput_.count_sent(links_.turn_began_, total);
   links_.traffic_.sent += used;
   after_write(stream_->write(buffer.first(used)));
   for (const auto& [id, cells] : sent) {

@@ -66,7 +66,7 @@ std::unique_ptr<Channel> Links::open(const Peer& peer, Topic topic) {
   const bool may_link = !dials_the_dead || probes_.try_spend();
   if (Link* link = may_link ? link_to(peer) : nullptr) {
     if (link->can_open() && (!circuit || takes_circuits(*link))) return link->open(topic);
-    if (link->doubted_) suspect(*link);
+    if (link->silence_.marked) suspect(*link);
   }
   auto channel = std::make_unique<Channel>(nullptr, 0, topic);
   channel->fail_soon(loop_);
@@ -74,14 +74,14 @@ std::unique_ptr<Channel> Links::open(const Peer& peer, Topic topic) {
 }
 
 bool Links::is_presumed_dead(const Link& link) const {
-  return (!link.established() || link.doubted_) && is_down(*link.peer());
+  return (!link.established() || link.silence_.marked) && is_down(*link.peer());
 }
 
 bool Links::takes_circuits(const Link& link) const {
   const auto silent = silent_.find(*link.peer());
   const bool fell_silent =
       silent != silent_.end() && loop_.now() < silent->second + kSilenceRemembered;
-  return !fell_silent && !link.stalled_ && !is_presumed_dead(link);
+  return !fell_silent && !link.silence_.stalled && !is_presumed_dead(link);
 }
 
 void Links::doubt(const NodeId& id) {
@@ -96,10 +96,12 @@ void Links::suspect(const NodeId& id) {
 }
 
 void Links::suspect(Link& link) {
-  if (std::exchange(link.suspect_, true)) return;
+  using Ping = Link::Silence::Ping;
+  if (link.silence_.ping != Ping::kNone) return;
+  link.silence_.ping = Ping::kAwaitingTurn;
   probes_.enqueue([weak = link.weak_from_this()] {
     const auto due = weak.lock();
-    if (!due || !std::exchange(due->suspect_, false) || due->pinged_ || due->closed_) return false;
+    if (!due || due->silence_.ping != Ping::kAwaitingTurn || due->closed_) return false;
     due->ping();
     return true;
   });
@@ -116,6 +118,12 @@ void Links::close_if_unused(const NodeId& id) {
 void Links::give_up_dial(const NodeId& id) {
   const auto found = by_peer_.find(id);
   if (found != by_peer_.end() && !found->second->established()) found->second->close();
+}
+
+void Links::give_up_probe(const NodeId& id) {
+  const auto found = by_peer_.find(id);
+  if (found == by_peer_.end()) return;
+  if (found->second->channels_.empty() && found->second->probes_.size() == 1) give_up_dial(id);
 }
 
 void Links::probe(const Peer& peer, std::function<void(bool)> done) {
@@ -161,6 +169,11 @@ std::optional<Duration> Links::quickest(const NodeId& id) const {
   return link != nullptr ? std::optional(link->quickest()) : std::nullopt;
 }
 
+void Links::ping(const NodeId& id) {
+  Link* link = established_link(id);
+  if (link != nullptr && !link->timed_since_) link->time_round_trip();
+}
+
 void Links::time_answer(const NodeId& id, Duration taken) {
   if (Link* link = established_link(id)) link->time_answer(taken);
 }
@@ -168,9 +181,33 @@ void Links::time_answer(const NodeId& id, Duration taken) {
 Links::Load Links::load(const NodeId& id) const {
   const Link* link = established_link(id);
   if (link == nullptr) return {};
-  return {link->carried_.per_second(link->last_heard()), link->cells_carried_,
-          std::max(link->stream_->socket().progress().round_trip - link->quickest(), 0ns),
-          link->stream_->unfinished()};
+  const Throughput& cells = link->throughput_;
+  const Duration round_trip = link->stream_->socket().progress().round_trip;
+  return {.peer = id,
+          .received = cells.received(),
+          .rate = cells.rate(),
+          .peak = cells.peak(loop_.now()),
+          .room = cells.room(),
+          .cell_time = cells.cell_time(),
+          .backlog = cells.backlog(loop_.now()),
+          .quickest = link->quickest(),
+          .queue = std::max(round_trip - link->quickest(), 0ns),
+          .unfinished = link->stream_->unfinished()};
+}
+
+std::vector<Links::Load> Links::loads() const {
+  std::vector<Load> all;
+  all.reserve(by_peer_.size());
+  for (const auto& [id, link] : by_peer_) all.push_back(load(id));
+  return all;
+}
+
+void Links::begin_test(const NodeId& id, Duration longest) {
+  if (Link* link = established_link(id)) link->throughput_.begin_test(loop_.now() + longest);
+}
+
+void Links::end_test(const NodeId& id, double rate) {
+  if (Link* link = established_link(id)) link->throughput_.end_test(loop_.now(), rate);
 }
 
 std::optional<Duration> Links::quiet_for(const NodeId& id) const {
@@ -233,11 +270,13 @@ Link* Links::link_to(const Peer& peer) {
 void Links::admit(std::unique_ptr<Socket> socket) {
   ++traffic_.connections;
   decltype(Link::origin_) origin;
+  std::optional<std::size_t> subnet;
   if (const auto remote = socket->remote(); remote && remote->is_public()) {
     const auto prefix = [&](std::size_t bytes) {
       return keyed_hash(ByteSpan(remote->ip).first(remote->is_v4() ? 16 : bytes));
     };
     const auto [address, site] = origin.emplace(prefix(8), prefix(6));
+    subnet = keyed_hash(ByteSpan(remote->ip).first(remote->is_v4() ? 15 : 6));
     const auto holds = [](const auto& counts, std::size_t key, std::size_t most) {
       const auto count = counts.find(key);
       return count != counts.end() && count->second >= most;
@@ -249,6 +288,7 @@ void Links::admit(std::unique_ptr<Socket> socket) {
   Link* link = add_link(std::nullopt);
   if (link == nullptr) return;
   link->origin_ = origin;
+  link->source_ = {subnet.value_or(link->number_), loop_.now()};
   if (origin) {
     ++by_address_[origin->first];
     ++by_site_[origin->second];
@@ -358,6 +398,7 @@ void Links::watch_used_links() {
     return entry.second->to_relay_ && !entry.second->unused();
   };
   std::vector<std::shared_ptr<Link>> stuck;
+  const auto before = std::exchange(unacknowledged_, {});
   const auto gap = keep_alive_among(std::ranges::count_if(named_, is_used));
   for (const auto& [key, link] : links_) {
     if (!link->established()) continue;
@@ -365,10 +406,10 @@ void Links::watch_used_links() {
     link->stream_->keep_alive(used ? gap : FrameStream::kKeepAlive);
     // The kernel sends no keep-alive while it repeats data, which it does for a quarter of an hour,
     // and at last two minutes apart. After a cut, a new circuit would wait for the next of those.
-    const bool was_stuck =
-        std::exchange(link->stuck_, link->peer() && link->overdue(kLongestUnacknowledged));
-    if (link->stuck_ && used && !link->pinged_) link->ping();
-    if (link->stuck_ && was_stuck && !used) stuck.push_back(link);
+    if (!link->peer() || !link->overdue(kLongestUnacknowledged)) continue;
+    unacknowledged_.insert(key);
+    if (used && !link->silence_.awaits_pong()) link->ping();
+    if (!used && before.contains(key)) stuck.push_back(link);
   }
   for (const auto& link : stuck) link->close(Link::Cause::kSilent);
   watch_.start(kWatchGap, [this] { watch_used_links(); });

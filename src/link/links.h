@@ -66,11 +66,13 @@ class Links {
   void set_dormant(bool dormant);
   // In place of Options::bandwidth.
   void set_bandwidth(std::uint64_t bandwidth) {
+    bandwidth_ = bandwidth;
     allowance_ = allowance_for(bandwidth);
     strangers_answers_ = allowance_for(bandwidth / 2);
   }
+  std::uint64_t bandwidth() const { return bandwidth_; }
   void sort_callers(Callers callers) { callers_ = std::move(callers); }
-  // Puts the links to relays under one window: see Flight.
+  // Puts the links to relays under one window: see CongestionWindow.
   void share_window(std::function<bool(const NodeId&)> is_relay) {
     is_relay_ = std::move(is_relay);
   }
@@ -99,9 +101,13 @@ class Links {
   void close_if_unused(const NodeId& id);
   // Ends a dial that is still under way, and with it whatever waits on it.
   void give_up_dial(const NodeId& id);
+  // The same, if only one probe does.
+  void give_up_probe(const NodeId& id);
   // Not through a proxy or a transport.
   bool dials_directly() const { return options_.route == nullptr || options_.route->is_direct(); }
 
+  // Pings a peer if there is an open link to it. The link is kept whether or not a pong comes.
+  void ping(const NodeId& id);
   // Pings a peer, dialling if need be. A peer that stays silent loses its link: after about 3 s if
   // this node has an identity, and else 10. A relay waits 15 s for TCP to deliver the ping.
   void probe(const Peer& peer, std::function<void(bool alive)> done);
@@ -123,22 +129,31 @@ class Links {
   std::optional<Duration> quiet_for(const NodeId& id) const;
   // Of an origin's open link, or else zeros.
   struct Load {
-    // A second: those that the peer sends, and those for which it gives credit.
-    double cells_when_heard = 0;
-    // The same, in all.
-    std::uint64_t cells = 0;
-    // How far TCP's own round trip is above the quickest.
+    NodeId peer;
+    // See Throughput.
+    std::uint64_t received = 0;
+    double rate = 0;
+    double peak = 0;
+    double room = 0;
+    Duration cell_time{};
+    Duration backlog{};
+    // The least round trip, and how far TCP's own is above that.
+    Duration quickest{};
     Duration queue{};
     // The bytes of a frame that is not yet whole.
     std::size_t unfinished = 0;
   };
   Load load(const NodeId& id) const;
+  std::vector<Load> loads() const;
+  // See Throughput.
+  void begin_test(const NodeId& id, Duration longest);
+  void end_test(const NodeId& id, double rate);
 
   // See Lag, or the wait for the window if that is longer; 0 while most cells are bulk. It is
   // measured only while somebody keeps asking.
   Duration lag();
   // What is known of it without measuring, bulk or not.
-  Duration known_lag() const { return std::max(lag_.at(loop_.now()), flight_.wait()); }
+  Duration known_lag() const { return std::max(lag_.at(loop_.now()), shared_window_.wait()); }
   // From the samples of `lag`, and likewise 0 while most cells are bulk.
   Duration delay_on_most() const {
     return lag_.mostly_bulk() ? 0s : lag_.on_most_links(loop_.now());
@@ -155,6 +170,8 @@ class Links {
     std::uint64_t received = 0;
     // Dialled or accepted, even if they came to nothing.
     std::uint64_t connections = 0;
+    // Cells sent, but for those of transfers, which give way to the rest.
+    std::uint64_t brief_cells = 0;
   };
   const Traffic& traffic() const { return traffic_; }
   std::size_t link_count() const { return links_.size(); }
@@ -235,6 +252,8 @@ class Links {
   std::uint64_t links_made_ = 0;
   // The accepted ones that may be closed to make room. All others are firm.
   std::set<std::uint64_t> loose_;
+  // Those whose TCP, at the last look, had data to deliver and had long heard nothing.
+  std::set<std::uint64_t> unacknowledged_;
   Callers callers_;
   HashMap<NodeId, Link*> by_peer_;
   // Every established link whose peer is known, which `by_peer_` has only one of.
@@ -256,7 +275,7 @@ class Links {
   std::function<bool(const NodeId&)> is_relay_;
   std::function<bool(const NodeId&)> is_down_;
   std::function<bool(const NodeId&)> in_roster_;
-  Flight flight_{loop_};
+  CongestionWindow shared_window_{loop_};
   ProbeBudget probes_{loop_, [this] { return known_lag(); }};
 
   std::deque<std::shared_ptr<Link>> line_;
@@ -264,6 +283,7 @@ class Links {
   Time turn_began_;
   // The cells that may be sent, under a bandwidth limit.
   static std::optional<Allowance<>> allowance_for(std::uint64_t bandwidth);
+  std::uint64_t bandwidth_ = options_.bandwidth;
   std::optional<Allowance<>> allowance_ = allowance_for(options_.bandwidth);
   // The part of those that may go to answer strangers' greetings, at a node that is nobody's pin.
   std::optional<Allowance<>> strangers_answers_ = allowance_for(options_.bandwidth / 2);

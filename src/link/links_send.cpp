@@ -38,8 +38,9 @@ bool Links::may_send(Link& link) {
   }
   // After a cut, the pings to the dead would each keep a place for a second.
   const bool takes_place = link.to_relay_ && !is_presumed_dead(link);
-  return flight_.admit(link.shared_from_this(),
-                       takes_place ? Flight::Kind::kRelay : Flight::Kind::kGuest);
+  return shared_window_.admit(link.shared_from_this(), takes_place
+                                                           ? CongestionWindow::Kind::kRelay
+                                                           : CongestionWindow::Kind::kGuest);
 }
 
 void Links::join_line(Link& link) {

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "linux/system_loop.h"
+#include "system/system_loop.h"
 
 namespace lh {
 

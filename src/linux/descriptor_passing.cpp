@@ -1,4 +1,4 @@
-#include "linux/descriptor_passing.h"
+#include "system/descriptor_passing.h"
 
 #include <sys/socket.h>
 

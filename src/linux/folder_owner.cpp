@@ -1,4 +1,4 @@
-#include "linux/folder_owner.h"
+#include "system/folder_owner.h"
 
 #include <fcntl.h>
 #include <fmt/core.h>

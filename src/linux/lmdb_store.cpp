@@ -6,7 +6,7 @@
 #include "base/log.h"
 #include "linux/lmdb_check.h"
 #include "linux/lmdb_database.h"
-#include "linux/system_loop.h"
+#include "system/system_loop.h"
 
 namespace lh {
 namespace {

@@ -77,12 +77,6 @@ void Process::signal(int number) const {
   if (alive()) kill(pid, number);
 }
 
-bool is_ignored(int signal) {
-  struct sigaction inherited {};
-  sigaction(signal, nullptr, &inherited);
-  return inherited.sa_handler == SIG_IGN;
-}
-
 sigset_t ending_signals() {
   sigset_t set;
   sigemptyset(&set);

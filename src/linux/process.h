@@ -25,7 +25,5 @@ struct Process {
 
 // SIGTERM, SIGINT and SIGHUP.
 sigset_t ending_signals();
-// As SIGHUP is under nohup. A loop hears such a signal all the same.
-bool is_ignored(int signal);
 
 }  // namespace lh

@@ -1,8 +1,6 @@
 #include "node/switched_route.h"
 
-#include <sys/socket.h>
-
-#include "linux/system_socket.h"
+#include "system/sockets.h"
 
 namespace lh {
 
@@ -64,10 +62,9 @@ class SwitchedRoute::Connection final : public Socket, private Member {
  private:
   void switch_off() override {
     if (!socket_) return;
-    // This resets it. After a close the kernel would go on sending what is unacknowledged, and a
+    // After a close the kernel would go on sending what is unacknowledged, and a
     // child that the application has forked would keep it open.
-    const sockaddr nowhere{.sa_family = AF_UNSPEC};
-    std::ignore = ::connect(descriptor_of(*socket_), &nowhere, sizeof nowhere);
+    abort_unseen(*socket_);
     socket_.reset();
   }
   void switch_on() override {
@@ -122,6 +119,7 @@ class SwitchedRoute::Attempt final : private Member {
 };
 
 Route::Opening SwitchedRoute::open(const NodeId& id, const Endpoint& address, Opened opened) {
+  on_dial(address);
   return std::make_shared<Attempt>(*this, id, address, std::move(opened));
 }
 

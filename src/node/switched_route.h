@@ -20,6 +20,8 @@ class SwitchedRoute final : public Route {
   // From now on it allows no other peer.
   void keep_to(std::vector<NodeId> peers) { only_ = std::move(peers); }
 
+  Callback<const Endpoint&> on_dial;
+
   Opening open(const NodeId& id, const Endpoint& address, Opened opened) override;
   bool allows(const NodeId& id, const Endpoint& address) const override {
     return (!only_ || std::ranges::count(*only_, id) > 0) && inner_.allows(id, address);

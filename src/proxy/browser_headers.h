@@ -18,6 +18,7 @@ class BrowserHeaders {
   // `secret` is the same for as long as the browser keeps its cookies.
   BrowserHeaders(const Digest& secret, std::string_view host, const HttpMessage& request);
 
+  bool has_aliases() const { return !host_alias_.empty(); }
   void adapt_request(HttpMessage& request) const;
   void adapt_response(HttpMessage& response) const;
 

@@ -14,11 +14,17 @@ namespace lh {
 namespace {
 
 constexpr std::uint16_t kHttpPort = 80;
+constexpr std::uint16_t kHttpsPort = 443;
 constexpr std::string_view kVersion = "HTTP/1.1 ";
 
 }  // namespace
 
 Dialect::Step HttpProxy::read(Bytes& input) {
+  if (tunnelling() && !awaits_acceptance()) {
+    if (input.empty()) return {};
+    // No TLS record begins as GET does.
+    if (input.front() == 'G') request_ = HttpMessage(HttpMessage::Kind::kRequest);
+  }
   if (request_.stage() == HttpMessage::Stage::kHead) {
     input.erase(input.begin(), input.begin() + request_.take(input));
   }
@@ -41,6 +47,12 @@ Dialect::Step HttpProxy::read(Bytes& input) {
     return {.reply = copy_of(bytes_of(redirect_response(request_.method(), url))), .refused = true};
   }
   if (browser_secret_) browser_.emplace(*browser_secret_, host_, request_).adapt_request(request_);
+  // A browser asks for a WebSocket inside a tunnel, and its cookies' aliases must be undone there.
+  if (browser_ && browser_->has_aliases() && awaits_acceptance() && *port != kHttpsPort) {
+    Step step{.reply = acceptance()};
+    accepted_tunnel_ = request_.text();
+    return step;
+  }
   return {.destination = std::get<Destination>(destination)};
 }
 
@@ -56,7 +68,9 @@ Digest HttpProxy::identity() const {
 }
 
 std::optional<std::uint16_t> HttpProxy::read_target() {
-  std::string_view target = request_.text();
+  const bool is_inside = !tunnelling() && !accepted_tunnel_.empty();
+  const std::string url = (is_inside ? "ws://" + accepted_tunnel_ : "").append(request_.text());
+  std::string_view target = url;
   if (!tunnelling()) {
     const std::string scheme = lower_case(std::string(target.substr(0, target.find("//") + 2)));
     if (scheme != "http://" && scheme != "ws://") return std::nullopt;
@@ -97,16 +111,17 @@ std::string HttpProxy::head() const {
 }
 
 Bytes HttpProxy::acceptance() const {
-  if (!tunnelling()) return {};
+  if (!awaits_acceptance()) return {};
   return copy_of(bytes_of(fmt::format("{}200 Connection established\r\n\r\n", kVersion)));
 }
 
 Bytes HttpProxy::refusal(const Failure& failure) const {
+  if (tunnelling() && !awaits_acceptance()) return {};
   return copy_of(bytes_of(error_response(failure, request_.method(), host_)));
 }
 
 // A plain request's response is the service's to begin, so one that stops writing has hung up.
-std::size_t HttpProxy::common_prefix() const { return tunnelling() ? kVersion.size() : 0; }
+std::size_t HttpProxy::common_prefix() const { return awaits_acceptance() ? kVersion.size() : 0; }
 
 // An error page invites another try, and after early data it no longer shows that nothing arrived.
 // So only a request that is safe to repeat goes early.

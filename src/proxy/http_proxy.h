@@ -28,6 +28,7 @@ class HttpProxy : public Dialect {
 
  private:
   bool tunnelling() const { return request_.method() == "CONNECT"; }
+  bool awaits_acceptance() const { return tunnelling() && accepted_tunnel_.empty(); }
   bool is_safe() const { return request_.method() == "GET" || request_.method() == "HEAD"; }
   Digest identity() const;
   std::string head() const;
@@ -38,6 +39,8 @@ class HttpProxy : public Dialect {
   const std::optional<Digest> browser_secret_;
   std::optional<BrowserHeaders> browser_;
   HttpMessage request_{HttpMessage::Kind::kRequest};
+  // The target of a CONNECT that was accepted at once, since it may hold a WebSocket's request.
+  std::string accepted_tunnel_;
   std::string host_;
   // What follows the host in the URL.
   std::string port_and_path_;

@@ -23,6 +23,17 @@ void Bridge::on_cell(Channel& channel, CellBody body) {
   }
   if (!sides_[from].read(body, size_)) return on_closed();
   sides_[1 - from].write(body.first(size_));
+  if (watch_) note_use(from);
+}
+
+void Bridge::note_use(std::size_t from) {
+  if (from == 1) return watch_.reset();
+  if (watch_->waiting()) return;
+  watch_->await_sign_of_life([this] {
+    ++own_cells_[0];
+    sides_[0].say_late();
+    watch_.reset();
+  });
 }
 
 void Bridge::on_sent(Channel& channel, std::size_t cells) {

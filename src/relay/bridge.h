@@ -1,5 +1,6 @@
 #pragma once
 
+#include "relay/late_links.h"
 #include "relay/side.h"
 
 namespace lh {
@@ -17,18 +18,23 @@ class Bridge final : Channel::Owner {
   Callback<> on_closed;
   // If set, it is asked when the first side sends its first cell. True closes the bridge instead.
   std::function<bool()> stops_first_cell;
+  // For a stem, which may have lain in stock since its next hop was last heard. The first cell to
+  // cross ends the watch if it comes from there, and otherwise starts its wait.
+  void watch_first_use(std::unique_ptr<LateLinks::Watch> watch) { watch_ = std::move(watch); }
 
  private:
   void on_cell(Channel& channel, CellBody body) override;
   void on_sent(Channel& channel, std::size_t cells) override;
   void on_ended(Channel& channel) override;
   void on_rest(Channel& channel) override { sides_.at(index_of(channel)).rest(); }
+  void note_use(std::size_t from);
   std::size_t index_of(const Channel& channel) const;
 
   std::array<Side, 2> sides_;
   // Cells that this relay had queued itself, for which no credit is owed.
   std::array<std::size_t, 2> own_cells_;
   std::size_t size_;
+  std::unique_ptr<LateLinks::Watch> watch_;
 };
 
 }  // namespace lh

@@ -30,9 +30,9 @@ bool may_reach(const Listing& next, const wire::Extend& request) {
 
 }  // namespace
 
-Forwarder::Forwarder(Loop& loop, Links& links, const AddressBook& addresses,
+Forwarder::Forwarder(Loop& loop, Links& links, LateLinks& late, const AddressBook& addresses,
                      std::unique_ptr<LastHop> hop)
-    : loop_(loop), links_(links), addresses_(addresses), hop_(std::move(hop)) {
+    : loop_(loop), links_(links), late_(late), addresses_(addresses), hop_(std::move(hop)) {
   hop_->on_message = [this](ByteSpan message) { hear(message); };
   hop_->on_closed = [this] { on_closed(); };
 }
@@ -84,6 +84,12 @@ void Forwarder::begin(const wire::Extend& request) {
   for_good_ = !request.errand;
   auto channel = links_.open(next->peer, Topic::kCircuit);
   channel->take_cause_of(hop_->channel());
+  late_.note_backlog(hop_->channel());
+  late_.note_backlog(*channel);
+  if (for_good_ && hop_->may_say_late()) {
+    watch_ = std::make_unique<LateLinks::Watch>(late_, request.relay);
+    watch_->await_reply([this] { hop_->say_late(); });
+  }
   Attempt& attempt = attempts_.try_emplace(tag, loop_, std::move(channel)).first->second;
   const Duration round_trip = links_.round_trip(request.relay).value_or(0s);
   attempt.stays = request.stays;
@@ -103,6 +109,8 @@ void Forwarder::begin_reserves() {
 void Forwarder::finish(std::uint8_t tag, std::optional<Bytes> reply) {
   const bool replied = reply && !reply->empty();
   const bool is_long = replied && reply->size() > wire::kShortReply;
+  auto watch = std::move(watch_);
+  if (watch && reply) watch->note_reply();
   const bool joins =
       (std::exchange(for_good_, false) && replied) || (attempts_.at(tag).stays && is_long);
   auto channel = attempts_.extract(tag).mapped().next.take_channel();
@@ -126,8 +134,11 @@ void Forwarder::finish(std::uint8_t tag, std::optional<Bytes> reply) {
   if (!joins) return;
   if (hop_->in_message()) return on_closed();
   const std::size_t position = hop_->position() + 1;
-  on_extended(std::make_unique<Bridge>(
-      hop_->take_side(), Side{std::move(channel), std::nullopt, position}, layer_size(position)));
+  const bool watches = hop_->may_say_late() && hop_->forked();
+  auto bridge = std::make_unique<Bridge>(
+      hop_->take_side(), Side{std::move(channel), std::nullopt, position}, layer_size(position));
+  if (watches) bridge->watch_first_use(std::move(watch));
+  on_extended(std::move(bridge));
 }
 
 void Forwarder::answer(const wire::Extended& answer) {

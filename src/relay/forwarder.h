@@ -26,7 +26,8 @@ using AddressBook = std::function<std::optional<Listing>(const NodeId&)>;
 class Forwarder {
  public:
   // `hop` has its keys.
-  Forwarder(Loop& loop, Links& links, const AddressBook& addresses, std::unique_ptr<LastHop> hop);
+  Forwarder(Loop& loop, Links& links, LateLinks& late, const AddressBook& addresses,
+            std::unique_ptr<LastHop> hop);
 
   // What a fork carried, or a message from the origin. It may end in `on_closed` at once.
   void extend(const wire::Extend& request);
@@ -57,12 +58,15 @@ class Forwarder {
 
   Loop& loop_;
   Links& links_;
+  LateLinks& late_;
   const AddressBook& addresses_;
   std::unique_ptr<LastHop> hop_;
   std::map<std::uint8_t, Attempt> attempts_;
   std::size_t asked_ = 0;
   // The one attempt under way is to become part of the circuit.
   bool for_good_ = false;
+  // Of that attempt, if the origin has asked for the late signal.
+  std::unique_ptr<LateLinks::Watch> watch_;
   // Errands that came in one message with `leaders_`, and wait to see what those bring.
   std::vector<wire::Extend> reserves_;
   std::vector<std::uint8_t> leaders_;

@@ -15,6 +15,9 @@ class Hop {
   // The first message is the handshake's reply, which the hop before awaits for 10 s at most.
   virtual void send(ByteSpan message) = 0;
 
+  // After the first message. Sends the late signal, if the origin has asked for it and had none.
+  virtual void say_late() {}
+
   Callback<ByteSpan> on_message;
   // Also when the origin lets too much pile up unread.
   Callback<> on_closed;

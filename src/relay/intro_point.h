@@ -19,6 +19,7 @@ class IntroPoint {
   // Takes a circuit whose handshake carried wire::ToIntroPoint{request}, and replies to it.
   void handle(ByteSpan request, std::unique_ptr<Hop> hop);
 
+  void heed_queues(IntroCommons::Margin margin) { commons_.margin = std::move(margin); }
   IntroLeases& leases() { return leases_; }
   // Those that have a circuit.
   std::size_t registrations() const { return queues_.size(); }

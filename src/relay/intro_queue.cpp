@@ -39,6 +39,8 @@ constexpr std::size_t kUnpaced = 32;
 // While its answers are late. A hello is two cells, so 32 from each point can be half a minute.
 constexpr std::size_t kUnpacedIfLate = 2;
 constexpr Duration kForwardedDelay = 300ms;
+// For the host's work on a hello.
+constexpr Duration kAnswerSlack = 20ms;
 
 void tell(const std::unique_ptr<Hop>& client, const wire::IntroReply& reply) {
   if (client) client->send(wire::encode(reply));
@@ -120,6 +122,7 @@ void IntroQueue::introduce(wire::Introduce introduction, std::unique_ptr<Hop> cl
     tell(stayed->second.hop, wire::IntroWaiting{queue ? std::nullopt : early_key_, queue});
   }
   plan_tick();
+  watch_host();
 }
 
 bool IntroQueue::verify(std::uint64_t serial, const wire::IntroToken& token,
@@ -285,6 +288,27 @@ void IntroQueue::forward() {
       batch.forwarded.clear();
     }
   }
+  watch_host();
+}
+
+Duration IntroQueue::time_to_answer() const {
+  return quickest_answer_ * 3 / 2 + commons_.margin().value_or(0s) + kAnswerSlack;
+}
+
+// A host that is behind, or on a thin line, would only be sent more hellos by its other points.
+void IntroQueue::watch_host() {
+  if (forwarded_.empty()) return late_.stop();
+  const Time due = commons_.scheduler.now() + time_to_answer() - silence();
+  late_.start_at(std::max(due, commons_.scheduler.now()), [this] {
+    const bool doubted = commons_.late_hosts.too_many([](const auto& /*alarm*/) { return true; });
+    const bool is_behind =
+        load_ != wire::Load::kCalm && commons_.scheduler.now() < heard_ + kSlowFor;
+    if (is_behind || slow() || !commons_.margin() || doubted) return;
+    for (auto& [number, caller] : forwarded_) {
+      if (caller.hop) caller.hop->say_late();
+    }
+    for (auto& [serial, caller] : waiting_) caller.hop->say_late();
+  });
 }
 
 void IntroQueue::hear(ByteSpan message) {
@@ -325,6 +349,7 @@ void IntroQueue::hear(ByteSpan message) {
   shed();
   forward_soon();
   plan_tick();
+  watch_host();
 }
 
 bool IntroQueue::settle(const wire::Answer& answer) {
@@ -333,6 +358,9 @@ bool IntroQueue::settle(const wire::Answer& answer) {
   Caller& caller = entry.mapped();
   answer_rate_.count(heard_);
   last_answer_ = heard_ - caller.since;
+  using Alarm = FalseAlarms<std::uint64_t>::Alarm;
+  commons_.late_hosts.note(last_answer_ > time_to_answer() ? std::optional(Alarm{number_, heard_})
+                                                           : std::nullopt);
   note_round_trip(last_answer_);
   if (last_answer_ >= wire::kHostSilence) slow_until_ = heard_ + kSlowFor;
   switch (answer.verdict) {

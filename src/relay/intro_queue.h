@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/rate.h"
+#include "relay/false_alarms.h"
 #include "relay/intro_leases.h"
 #include "relay/intro_price.h"
 
@@ -12,6 +13,8 @@ namespace lh {
 // What the queues of one relay have in common.
 struct IntroCommons {
   using Offload = std::function<void(Task work, Task done)>;
+  // LateLinks::margin, or nothing while the relay lags.
+  using Margin = std::function<std::optional<Duration>()>;
 
   Scheduler& scheduler;
   Random& random;
@@ -19,6 +22,10 @@ struct IntroCommons {
   // Introductions that wait for a credit, and puzzles that are being verified.
   std::size_t waiting = 0;
   std::size_t verifying = 0;
+  // For late signals. Queues are numbered as they are made.
+  Margin margin = [] { return Duration{}; };
+  FalseAlarms<std::uint64_t> late_hosts{};
+  std::uint64_t queues_made = 0;
 };
 
 // One registration at an introduction point: the host's circuit, and the clients that wait for it.
@@ -99,12 +106,15 @@ class IntroQueue {
 
   void forward_soon();
   void forward();
+  Duration time_to_answer() const;
+  void watch_host();
   void hear(ByteSpan message);
   [[nodiscard]] bool settle(const wire::Answer& answer);
   void tick(Time due);
   void plan_tick();
 
   IntroCommons& commons_;
+  const std::uint64_t number_ = commons_.queues_made++;
   std::unique_ptr<Hop> host_;
   wire::Credit credit_;
   std::optional<std::uint64_t> revision_;
@@ -145,6 +155,7 @@ class IntroQueue {
   Time forwarded_at_{};
   Timer batch_;
   Timer tick_;
+  Timer late_{commons_.scheduler};
   Lifetime lifetime_;
 };
 

@@ -55,7 +55,8 @@ Relay::Relay(Loop& loop, const Options& options)
                     .intro_point = std::bind_front(&IntroPoint::handle, &intro_point_),
                     .identity = key_,
                     .draw_middle = [this] { return draw(Purpose::kMiddle); },
-                    .draw_guard = [this] { return draw(Purpose::kGuard); }}),
+                    .draw_guard = [this] { return draw(Purpose::kGuard); },
+                    .measured_rate = [this] { return measured_rate(); }}),
       check_in_(
           loop, links_, roster_, follower_,
           {.key = key_,
@@ -76,6 +77,10 @@ Relay::Relay(Loop& loop, const Options& options)
   follower_.on_leap = [this](const Chain& left) { leap_check_.begin(left); };
   intro_point_.leases().spread = [this] { return idle_spread(*roster_.current()); };
   intro_point_.leases().refusals = [this] { return switchboard_.refused(); };
+  intro_point_.heed_queues([this] {
+    const LateLinks& links = switchboard_.late_links();
+    return links.lags() ? std::nullopt : std::optional(links.margin());
+  });
   links_.heed_marks([this](const NodeId& id) {
     const RelayInfo* relay = roster_->find(id);
     return relay != nullptr && !relay->up();
@@ -120,6 +125,11 @@ void Relay::move_port(const Endpoint& from, const Endpoint& to) {
 RelayClass Relay::own_class() const {
   const RelayInfo* own = roster_->find(id_);
   return own != nullptr ? own->relay_class : RelayClass::kNone;
+}
+
+std::uint64_t Relay::measured_rate() const {
+  const RelayInfo* own = roster_->find(id_);
+  return own != nullptr && own->measured ? std::uint64_t{own->capacity} * 1000 : 0;
 }
 
 // Only its senders can stop what a relay receives, so it leaves the network. One that may be pinned

@@ -62,6 +62,7 @@ class Relay {
   void probe_down_or_restarted();
   void reconnect(const NodeId& id, int tries);
   RelayClass own_class() const;
+  std::uint64_t measured_rate() const;
   void set_quota(std::uint64_t quota);
   void open_within_quota();
 

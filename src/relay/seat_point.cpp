@@ -35,6 +35,7 @@ class RidingHop final : public Hop {
     release();
     hop_->send(message);
   }
+  void say_late() override { hop_->say_late(); }
 
  private:
   static Bytes accepted() { return wire::encode<wire::IntroReply>(wire::IntroAccepted{}); }

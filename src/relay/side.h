@@ -4,6 +4,7 @@
 
 #include "link/channel.h"
 #include "wire/fragments.h"
+#include "wire/late.h"
 
 namespace lh {
 
@@ -13,6 +14,8 @@ struct Side {
   std::optional<CipherPair> ciphers;
   // Of the hop at the far end of the link from the origin.
   std::size_t position = 0;
+  // The origin has asked for the late signal, and has not had it.
+  bool may_say_late = false;
 
   // Leaves `size` bytes of content at the front of `body`. False if the layer does not verify, or
   // if any other byte is set.
@@ -25,6 +28,9 @@ struct Side {
       wire::write_fragment(message, piece);
       write(piece);
     } while (!message.empty());
+  }
+  void say_late() {
+    if (std::exchange(may_say_late, false)) write(wire::kLateSignal);
   }
   void rest() {
     if (ciphers) ciphers->rest();

@@ -67,10 +67,26 @@ void Switchboard::raise_alarm_if_full() {
   if (const auto guard = roles_.draw_guard()) poll_.raise_alarm(*guard);
 }
 
+// A measurement can be far too low, so it counts only once the line has shown a queue.
+ForkQueue::Line Switchboard::line() const {
+  std::uint64_t rate = links_.bandwidth();
+  if (rate == 0 && (origins_forks_.is_contended() || links_.lag() >= wire::kFull))
+    rate = roles_.measured_rate();
+  return {static_cast<double>(rate) / kCellSize, links_.traffic().brief_cells};
+}
+
+Duration Switchboard::queue_for(std::size_t position, const Channel& channel) const {
+  return std::max(waiting_.queue(position, channel),
+                  position == 0 ? origins_forks_.wait(channel) : 0s);
+}
+
 // Work is admitted once, by the first listed relay on its way.
 TermsInForce Switchboard::terms_for(const Channel& channel) const {
   if (is_listed(channel.peer())) return {};
-  return {admission_.terms(), admission_.free_until()};
+  wire::Terms terms = admission_.terms();
+  // The least of lotteries stops hedges, and moves to or from this guard.
+  if (origins_forks_.is_contended()) terms.least_luck = std::max<wire::Luck>(terms.least_luck, 1);
+  return {terms, admission_.free_until()};
 }
 
 // An origin is next to its guard and to nobody else. Anyone can make an identity, so an unlisted
@@ -88,26 +104,39 @@ bool Switchboard::may_arrive(const std::optional<NodeId>& from, std::size_t posi
 void Switchboard::receive(std::unique_ptr<Channel> channel) {
   const std::optional<NodeId> from = channel->peer();
   Arrival& arrival = arriving_.add(std::make_unique<Arrival>(trunks_, std::move(channel)));
-  const auto queue = [this, &arrival, from](WaitingRoom::Request request) {
+  using Kind = ForkQueue::Kind;
+  const auto queue = [this, from, &arrival](WaitingRoom::Request request,
+                                            std::optional<Kind> kind) {
     auto arrived = arriving_.remove(arrival)->take_channel();
     if (!may_arrive(from, request.position)) return;
+    if (is_listed(from)) return await_turn(std::move(request), std::move(arrived));
     // Anyone can pose as a bridge, so its circuits wait as first hops do.
-    if (!is_listed(from)) request.position = 0;
-    waiting_.enter(std::move(request), std::move(arrived));
-    raise_alarm_if_full();
+    request.position = 0;
+    if (!kind) return await_turn(std::move(request), std::move(arrived));
+    const std::size_t size = request.size;
+    origins_forks_.enter(std::move(arrived), size, *kind,
+                         std::bind_front(&Switchboard::await_turn, this, std::move(request)));
   };
   arrival.on_closed = [this, &arrival] { arriving_.remove(arrival); };
   arrival.on_create = [this, queue](wire::Create& create, std::size_t size) {
     const std::size_t position = create.position;
-    queue({position, size, false, std::bind_front(&Switchboard::answer, this, std::move(create))});
+    queue({position, size, false, std::bind_front(&Switchboard::answer, this, std::move(create))},
+          position > 0 ? std::optional(Kind::kNewTrunk) : std::nullopt);
   };
   arrival.on_fork = [this, &arrival, queue](OpenedFork& fork, std::size_t size) {
     if (!trunks_.charge(fork.trunk, fork.request.pass)) {
       return waiting_.refuse(*arriving_.remove(arrival)->take_channel());
     }
     const std::size_t position = fork.position;
-    queue({position, size, true, std::bind_front(&Switchboard::pass_on, this, std::move(fork))});
+    const bool is_trunk = position == 0 && std::holds_alternative<wire::Create>(fork.request.next);
+    queue({position, size, true, std::bind_front(&Switchboard::pass_on, this, std::move(fork))},
+          is_trunk ? Kind::kNewTrunk : Kind::kOnTrunk);
   };
+}
+
+void Switchboard::await_turn(WaitingRoom::Request request, std::unique_ptr<Channel> channel) {
+  waiting_.enter(std::move(request), std::move(channel));
+  raise_alarm_if_full();
 }
 
 void Switchboard::answer(const wire::Create& create, std::unique_ptr<Channel> channel) {
@@ -133,6 +162,7 @@ void Switchboard::answer(const wire::Create& create, std::unique_ptr<Channel> ch
   }
   auto hop =
       std::make_unique<LastHop>(std::move(channel), request->position, std::move(*handshake));
+  if (request->extensions.find(wire::TellIfLate::kTag)) hop->allow_late_signal();
   std::visit(
       Overloaded{
           [&](const wire::KeepTrunk&) {
@@ -156,6 +186,7 @@ void Switchboard::pass_on(const OpenedFork& fork, std::unique_ptr<Channel> chann
   const NodeId& relay = fork.request.relay;
   const wire::Opening& next = fork.request.next;
   if (const auto* create = std::get_if<wire::Create>(&next)) {
+    near.may_say_late = fork.request.extensions.find(wire::TellIfLate::kTag).has_value();
     return forward(std::make_unique<LastHop>(std::move(near))).extend({false, 0, relay, *create});
   }
   const auto listing = addresses_(relay);
@@ -169,7 +200,8 @@ void Switchboard::pass_on(const OpenedFork& fork, std::unique_ptr<Channel> chann
 }
 
 Forwarder& Switchboard::forward(std::unique_ptr<LastHop> hop) {
-  return watch(forwarders_, std::make_unique<Forwarder>(loop_, links_, addresses_, std::move(hop)));
+  return watch(forwarders_,
+               std::make_unique<Forwarder>(loop_, links_, late_, addresses_, std::move(hop)));
 }
 
 template <class Forwarding>

@@ -4,6 +4,7 @@
 #include "relay/admission_control.h"
 #include "relay/arrival.h"
 #include "relay/fork_forwarder.h"
+#include "relay/fork_queue.h"
 #include "relay/forwarder.h"
 #include "relay/handshake_keys.h"
 #include "relay/pressure_poll.h"
@@ -25,6 +26,8 @@ class Switchboard {
     // By weight: a relay to ask for its pressure, and one to alarm.
     std::function<std::optional<Peer>()> draw_middle = [] { return std::nullopt; };
     std::function<std::optional<Peer>()> draw_guard = draw_middle;
+    // In bytes a second, or 0 if the authorities have not measured this relay.
+    std::function<std::uint64_t()> measured_rate = [] { return 0; };
   };
 
   // Serves Topic::kCircuit and Topic::kPressure.
@@ -39,6 +42,7 @@ class Switchboard {
            rendezvous_.waiting();
   }
 
+  const LateLinks& late_links() const { return late_; }
   std::size_t trunks() const { return trunks_.size(); }
   std::uint64_t handshakes() const { return handshakes_; }
   std::uint64_t forks() const { return forks_; }
@@ -49,8 +53,11 @@ class Switchboard {
   bool is_visible(const NodeId& id) const;
   Duration pressure() const;
   void raise_alarm_if_full();
+  ForkQueue::Line line() const;
+  Duration queue_for(std::size_t position, const Channel& channel) const;
   TermsInForce terms_for(const Channel& channel) const;
   bool may_arrive(const std::optional<NodeId>& from, std::size_t position) const;
+  void await_turn(WaitingRoom::Request request, std::unique_ptr<Channel> channel);
   void answer(const wire::Create& create, std::unique_ptr<Channel> channel);
   void pass_on(const OpenedFork& fork, std::unique_ptr<Channel> channel);
   Forwarder& forward(std::unique_ptr<LastHop> hop);
@@ -66,11 +73,14 @@ class Switchboard {
   const AddressBook addresses_;
   const Roles roles_;
   WaitingRoom waiting_;
+  ForkQueue origins_forks_{loop_, std::bind_front(&Switchboard::line, this),
+                           std::bind_front(&WaitingRoom::refuse, &waiting_)};
   PressurePoll poll_;
   Allowance<> alarms_{2s, 6};
   AdmissionControl admission_;
-  TrunkTable trunks_{loop_, std::bind_front(&WaitingRoom::queue, &waiting_),
+  TrunkTable trunks_{loop_, std::bind_front(&Switchboard::queue_for, this),
                      std::bind_front(&Switchboard::terms_for, this)};
+  LateLinks late_{loop_, links_};
   Owned<Arrival> arriving_;
   Owned<ForkForwarder> fork_forwarders_;
   Owned<Forwarder> forwarders_;

@@ -177,6 +177,13 @@ bool dialable(const Endpoint& address, const Parameters& parameters) {
 }
 
 NetworkFile NetworkFile::load(const Path& path) {
+  if (std::error_code unknown; !exists(path, unknown) && !unknown) {
+    throw UsageError(
+        fmt::format("there is no network file at {}; whoever gave you an address, or runs the "
+                    "network, has that "
+                    "file or a package with it built in",
+                    path.string()));
+  }
   return parse(TomlTable::read(path), path.string());
 }
 

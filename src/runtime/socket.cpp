@@ -1,12 +1,8 @@
 #include "runtime/socket.h"
 
-#include <unistd.h>
-
 #include "runtime/loop.h"
 
 namespace lh {
-
-UserId own_user() { return geteuid(); }
 
 bool is_owner_or_root(std::optional<UserId> user) {
   return !user || *user == 0 || *user == own_user();

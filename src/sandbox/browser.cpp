@@ -6,103 +6,24 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <cstdlib>
-#include <nlohmann/json.hpp>
 #include <sstream>
 
 #include "base/error.h"
 #include "base/log.h"
-#include "control/answer.h"
-#include "crypto/address.h"
-#include "crypto/text.h"
-#include "names/name.h"
+#include "door/addresses.h"
+#include "sandbox/browser_settings.h"
+#include "sandbox/child.h"
+#include "sandbox/enclosure.h"
+#include "system/descriptors.h"
+#include "system/state_folder.h"
 
 namespace lh {
 namespace {
 
 // Firefox comes first, since it tells sites less about the machine.
 constexpr std::array kUsualNames{"firefox-esr", "firefox", "chromium", "chromium-browser"};
-
-constexpr std::array kChromiumFlags{
-    // Even localhost goes to the proxy, and no name is ever looked up.
-    "--proxy-bypass-list=<-loopback>",
-    "--host-resolver-rules=MAP * ^NOTFOUND, EXCLUDE 127.0.0.1",
-    // Or else a banner tells the reader that the rule above makes the browser less secure.
-    "--test-type",
-    "--webrtc-ip-handling-policy=disable_non_proxied_udp",
-    "--disable-quic",
-    // The last would let a page start multicast DNS on the local network.
-    ("--disable-features=HttpsUpgrades,HttpsFirstBalancedMode,MediaRouter,Translate,"
-     "WebRtcHideLocalIpsWithMdns"),
-    "--disable-background-networking",
-    "--disable-component-update",
-    "--disable-sync",
-    "--disable-extensions",
-    "--disable-3d-apis",
-    "--no-pings",
-    "--no-first-run",
-    "--no-default-browser-check",
-    "--password-store=basic",
-    "--lang=en-US",
-};
-
-// A setting of 2 blocks. Chromium takes a bare .lantern name in its address bar for a search, so
-// the "search engine" is whatever was typed.
-constexpr std::string_view kChromiumSettings = R"({
-  "webrtc": {"ip_handling_policy": "disable_non_proxied_udp"},
-  "default_search_provider_data": {"template_url_data": {
-    "short_name": "Lanternhouse", "keyword": "lantern", "url": "http://{searchTerms}"}},
-  "download": {"prompt_for_download": true},
-  "search": {"suggest_enabled": false},
-  "net": {"network_prediction_options": 2},
-  "safebrowsing": {"enabled": false},
-  "alternate_error_pages": {"enabled": false},
-  "credentials_enable_service": false,
-  "signin": {"allowed": false, "allowed_on_next_startup": false},
-  "intl": {"accept_languages": "en-US,en"},
-  "profile": {"block_third_party_cookies": true, "cookie_controls_mode": 1,
-              "default_content_setting_values": {"geolocation": 2, "notifications": 2}}
-})";
-
-constexpr std::array<std::pair<std::string_view, std::string_view>, 33> kFirefoxSettings{{
-    {"network.proxy.type", "1"},
-    {"network.proxy.http", R"("127.0.0.1")"},
-    {"network.proxy.ssl", R"("127.0.0.1")"},
-    {"network.proxy.no_proxies_on", R"("")"},
-    {"network.proxy.allow_hijacking_localhost", "true"},
-    {"network.proxy.allow_bypass", "false"},
-    {"network.proxy.failover_direct", "false"},
-    {"network.dns.disabled", "true"},
-    {"network.dns.disablePrefetch", "true"},
-    {"network.trr.mode", "5"},
-    {"network.http.http3.enable", "false"},
-    {"network.captive-portal-service.enabled", "false"},
-    {"network.connectivity-service.enabled", "false"},
-    // The namespace looks like a machine with no cable.
-    {"network.manage-offline-status", "false"},
-    {"media.peerconnection.enabled", "false"},
-    {"keyword.enabled", "false"},
-    {"browser.search.suggest.enabled", "false"},
-    {"browser.fixup.domainsuffixwhitelist.lantern", "true"},
-    {"dom.security.https_first", "false"},
-    {"dom.security.https_first_pbm", "false"},
-    {"dom.security.https_first_schemeless", "false"},
-    // Or else, on a site that it trusts, it asks for images over HTTPS and calls each form unsafe.
-    {"security.mixed_content.upgrade_display_content", "false"},
-    {"security.warn_submit_secure_to_insecure", "false"},
-    {"browser.privatebrowsing.autostart", "true"},
-    // Its own folder for downloads is erased with the window, and no other program sees it.
-    {"browser.download.useDownloadDir", "false"},
-    // Or else a PDF goes there all the same, to be shown.
-    {"browser.download.force_save_internally_handled_attachments", "true"},
-    {"privacy.resistFingerprinting", "true"},
-    {"webgl.disabled", "true"},
-    {"geo.enabled", "false"},
-    {"browser.shell.checkDefaultBrowser", "false"},
-    {"browser.aboutwelcome.enabled", "false"},
-    {"datareporting.policy.dataSubmissionEnabled", "false"},
-    {"termsofuse.bypassNotification", "true"},
-}};
 
 std::string variable(const char* name, std::string_view otherwise = {}) {
   const char* value = secure_getenv(name);
@@ -116,65 +37,6 @@ std::optional<Path> in_path(const std::string& name) {
     if (access(program.c_str(), X_OK) == 0) return program;
   }
   return std::nullopt;
-}
-
-bool named(const Path& program, std::string_view part) {
-  return program.filename().string().find(part) != std::string::npos;
-}
-
-// Neither browser can be told to trust all of .lantern as it does HTTPS, so each is told of one
-// site.
-struct Site {
-  std::string host;
-  // Its address without any subdomain, or else its name.
-  std::string domain;
-  // With its colon, or empty.
-  std::string port;
-};
-
-Site site_of(const std::string& url) {
-  const std::string_view rest = std::string_view(url).substr(url.find("//") + 2);
-  const std::string_view place = rest.substr(0, rest.find_first_of("/?#"));
-  const std::string host = lower_case(std::string(place.substr(0, place.find(':'))));
-  const std::string domain = parse_name(host) ? host : format_address(require_address(host));
-  return {host, domain, std::string(place.substr(host.size()))};
-}
-
-std::vector<std::string> chromium_flags(const Path& profile, const Endpoint& proxy,
-                                        const Site& site) {
-  make_private_folder(profile / "Default");
-  Json settings = Json::parse(kChromiumSettings);
-  settings["selectfile"]["last_directory"] = variable("HOME");
-  settings["savefile"]["default_directory"] = variable("HOME");
-  replace_file(profile / "Default" / "Preferences", bytes_of(json_line(settings)));
-  std::vector<std::string> flags(kChromiumFlags.begin(), kChromiumFlags.end());
-  flags.push_back("--proxy-server=http://" + proxy.to_string());
-  flags.push_back(
-      fmt::format("--unsafely-treat-insecure-origin-as-secure=http://{0},http://{0}{1},*.{0}",
-                  site.domain, site.port));
-  // It refuses to start as root otherwise.
-  if (geteuid() == 0) {
-    log::warning("Chromium has no sandbox when root runs it; browse as an ordinary user");
-    flags.emplace_back("--no-sandbox");
-  }
-  return flags;
-}
-
-std::vector<std::string> firefox_flags(const Path& profile, const Endpoint& proxy,
-                                       const Site& site) {
-  std::string text;
-  const auto set = [&](std::string_view name, const auto& value) {
-    text += fmt::format("user_pref(\"{}\", {});\n", name, value);
-  };
-  for (const auto& [name, value] : kFirefoxSettings) set(name, value);
-  set("network.proxy.http_port", proxy.port);
-  set("network.proxy.ssl_port", proxy.port);
-  set("dom.securecontext.allowlist", json_line(fmt::format("{},{}", site.host, site.domain)));
-  set("dom.input.fallbackUploadDir", json_line(variable("HOME")));
-  set("browser.download.lastDir", json_line(variable("HOME")));
-  make_private_folder(profile);
-  replace_file(profile / "user.js", bytes_of(text));
-  return {"--no-remote"};
 }
 
 constexpr std::string_view kFolderPrefix = "lanternhouse-";
@@ -208,22 +70,27 @@ void remove_abandoned_profiles(const Path& memory) {
   }
 }
 
-}  // namespace
+// A browser's home folder, in memory, which is removed with this object. In an Enclosure it is a
+// file system that nothing outside holds, so it goes even if this process is killed. Without one,
+// the next Profile removes what such a process left.
+class Profile {
+ public:
+  // `enclosure` may be null. Throws Error.
+  explicit Profile(const Enclosure* enclosure);
+  Profile(const Profile&) = delete;
+  Profile& operator=(const Profile&) = delete;
+  ~Profile();
 
-Path find_browser(const Setting* chosen) {
-  if (chosen == nullptr) {
-    for (const char* name : kUsualNames) {
-      if (const auto program = in_path(name)) return *program;
-    }
-    throw UsageError("found neither Chromium nor Firefox; install one, or name it with --browser");
-  }
-  const auto program = in_path(chosen->text());
-  if (!program) chosen->fail("there is no such program");
-  if (!named(*program, "chrom") && !named(*program, "firefox")) {
-    chosen->fail("only Chromium and Firefox can be set up safely");
-  }
-  return *program;
-}
+  // Writes the settings, and says how to run the browser.
+  Child::Options launch(BrowserSetup setup) const;
+
+ private:
+  const Enclosure* enclosure_;
+  Path folder_;
+  FolderLock lock_;
+  // The folder as the browser sees it.
+  FileDescriptor handle_;
+};
 
 Profile::Profile(const Enclosure* enclosure)
     : enclosure_(enclosure), folder_(make_profile_folder()), lock_(folder_, 0s) {
@@ -245,17 +112,15 @@ Profile::~Profile() {
   remove_all(folder_, ignored);
 }
 
-Child::Options Profile::launch(const Path& browser, const Endpoint& proxy, const std::string& url,
-                               const std::string& first_page) const {
-  const bool firefox = named(browser, "firefox");
-  const auto flags = firefox ? firefox_flags : chromium_flags;
-  const Path settings = fmt::format("/proc/self/fd/{}/profile", handle_.get());
-  const std::string profile = folder_ / "profile";
-  Child::Options options{.command = flags(settings, proxy, site_of(url)), .enclosure = enclosure_};
-  options.command.insert(options.command.begin(), browser);
-  if (firefox) options.command.emplace_back("--profile");
-  options.command.push_back(firefox ? profile : "--user-data-dir=" + profile);
-  options.command.push_back(first_page);
+Child::Options Profile::launch(BrowserSetup setup) const {
+  setup.profile = fmt::format("/proc/self/fd/{}/profile", handle_.get());
+  setup.profile_inside = folder_ / "profile";
+  // It refuses to start as root otherwise.
+  if (kind_of_browser(setup.program) == BrowserKind::kChromium && geteuid() == 0) {
+    log::warning("Chromium has no sandbox when root runs it; browse as an ordinary user");
+    setup.flags.emplace_back("--no-sandbox");
+  }
+  Child::Options options{.command = prepare_browser(setup), .enclosure = enclosure_};
   // Browsers also write outside their profiles: crash reports, certificates and recent files.
   options.environment = {{"TZ", "UTC"},
                          {"LANGUAGE", "en_US"},
@@ -269,5 +134,90 @@ Child::Options Profile::launch(const Path& browser, const Endpoint& proxy, const
   }
   return options;
 }
+
+}  // namespace
+
+Path find_browser(const Setting* chosen) {
+  if (chosen == nullptr) {
+    for (const char* name : kUsualNames) {
+      if (const auto program = in_path(name)) return *program;
+    }
+    throw UsageError("found neither Chromium nor Firefox; install one, or name it with --browser");
+  }
+  const auto program = in_path(chosen->text());
+  if (!program) chosen->fail("there is no such program");
+  if (!kind_of_browser(*program)) {
+    chosen->fail("only Chromium and Firefox can be set up safely");
+  }
+  return *program;
+}
+
+struct Browser::Confinement {
+  const std::unique_ptr<Enclosure> enclosure = Enclosure::make(Enclosure::Kind::kNetwork);
+};
+
+Browser::Browser(SystemLoop& loop, Path program, bool may_be_unconfined)
+    : loop_(loop), program_(std::move(program)), confinement_(std::make_unique<Confinement>()) {
+  if (is_confined()) return;
+  if (!may_be_unconfined) {
+    throw Error(
+        "this system allows no namespaces, so the browser cannot be confined, and a flaw in it "
+        "could show a site where you are; allow user namespaces, or add --allow-unconfined");
+  }
+  log::warning("this system allows no namespaces, so only its settings hold the browser in");
+}
+
+Browser::~Browser() = default;
+
+bool Browser::is_confined() const { return confinement_->enclosure != nullptr; }
+
+std::unique_ptr<Listener::Port> Browser::listen(const Listener::Accepted& accepted) const {
+  return is_confined() ? confinement_->enclosure->listen(loop_, accepted)
+                       : listen_for_owner(loop_, accepted);
+}
+
+void Browser::run(const Endpoint& proxy, const Pages& pages, bool shows_its_errors) const {
+  for (const int number : {SIGTERM, SIGINT, SIGHUP, SIGQUIT})
+    loop_.on_signal(number, [this] { loop_.stop(); });
+  const Profile profile(confinement_->enclosure.get());
+  Child::Options options = profile.launch({.program = program_,
+                                           .proxy = proxy,
+                                           .url = pages.url,
+                                           .first_page = pages.first,
+                                           .is_confined = is_confined()});
+  if (!shows_its_errors) options.prepare = [] { discard_output(STDERR_FILENO); };
+  std::optional<Child> browser;
+  loop_.on_signal(SIGCHLD, [&] {
+    if (browser->exit_status()) loop_.stop();
+  });
+  browser.emplace(std::move(options));
+  loop_.run();
+  if (const int status = browser->exit_status().value_or(0); status != 0) {
+    throw Error(
+        fmt::format("{} ended with status {}; it needs a display, and --log-level debug "
+                    "shows what it says",
+                    program_.string(), status));
+  }
+}
+
+void show_failure(const std::string& message) {
+  const Child dialog({.command = {"zenity", "--error", "--title=Lanternhouse", "--no-markup",
+                                  "--width=400", "--text=" + message},
+                      .kind = Child::Kind::kDetached});
+}
+
+struct DetachedCommand::Running : Child {
+  using Child::Child;
+};
+
+DetachedCommand::DetachedCommand(std::vector<std::string> words) {
+  words.insert(words.begin(), std::filesystem::read_symlink("/proc/self/exe"));
+  running_ = std::make_unique<Running>(
+      Child::Options{.command = std::move(words), .kind = Child::Kind::kDetached});
+}
+
+DetachedCommand::~DetachedCommand() = default;
+
+std::optional<int> DetachedCommand::exit_status() const { return running_->exit_status(); }
 
 }  // namespace lh

@@ -20,10 +20,10 @@
 
 #include "base/error.h"
 #include "door/addresses.h"
-#include "linux/descriptor_passing.h"
 #include "linux/system_socket.h"
 #include "sandbox/child.h"
 #include "sandbox/socket_families.h"
+#include "system/descriptor_passing.h"
 
 namespace lh {
 namespace {

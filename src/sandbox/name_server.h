@@ -6,8 +6,8 @@
 #include <set>
 
 #include "door/remote_resolver.h"
-#include "linux/system_loop.h"
 #include "proxy/address_book.h"
+#include "system/system_loop.h"
 
 namespace lh {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "linux/system_loop.h"
+#include "system/system_loop.h"
 
 namespace lh {
 

@@ -7,9 +7,9 @@
 #include <termios.h>
 
 #include "base/error.h"
-#include "linux/descriptor_passing.h"
 #include "sandbox/call_filter.h"
 #include "sandbox/child.h"
+#include "system/descriptor_passing.h"
 
 namespace lh {
 namespace {

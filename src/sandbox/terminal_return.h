@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/file_descriptor.h"
-#include "linux/system_loop.h"
+#include "system/system_loop.h"
 
 namespace lh {
 

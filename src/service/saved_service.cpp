@@ -11,6 +11,8 @@ namespace {
 
 // The last seats answer a moment after the quorum, and one write serves for all.
 constexpr Duration kGather = 500ms;
+// A program may add its services one by one, after its host has started.
+constexpr Duration kClaimWithin = 1min;
 
 Path file_of(const Path& state, const std::string& name) { return state / "points" / name; }
 
@@ -30,10 +32,27 @@ std::optional<Digest> folder_mark(const Path& state, const Secret& host_id) {
 }  // namespace
 
 SavedServices::SavedServices(Scheduler& scheduler, const Path& state, const Secret& host_id)
-    : scheduler_(scheduler), state_(state), mark_(folder_mark(state, host_id)) {}
+    : scheduler_(scheduler), state_(state), mark_(folder_mark(state, host_id)) {
+  if (mark_) sweep_.start(kClaimWithin, [this] { erase_unclaimed(); });
+}
+
+void SavedServices::erase_unclaimed() {
+  const auto names = std::make_shared<std::vector<std::string>>();
+  const Task list = [folder = file_of(state_, ""), names] {
+    std::error_code missing;
+    for (const Path& file : std::filesystem::directory_iterator(folder, missing))
+      names->push_back(file.filename().string());
+  };
+  run_on_disk(scheduler_, list, lifetime_.guard([this, names](const auto& /*failure*/) {
+    for (const std::string& name : *names) {
+      if (!wanted_.contains(name)) erase(name);
+    }
+  }));
+}
 
 std::optional<SavedService> SavedServices::read(const std::string& name) {
   if (!mark_) return std::nullopt;
+  wanted_.try_emplace(name);
   try {
     auto saved = wire::restore<SavedService>(file_of(state_, name));
     if (!saved || saved->folder == mark_) return saved;

@@ -23,7 +23,8 @@ struct SavedService {
 };
 
 // STATE/points/, with a file for each service. Losing one costs only the quick start, so nothing
-// waits for these writes, and one at most is ahead of any other that the host makes.
+// waits for these writes, and one at most is ahead of any other that the host makes. Soon after the
+// start it erases those that no service has asked for.
 class SavedServices {
  public:
   SavedServices(Scheduler& scheduler, const Path& state, const Secret& host_id);
@@ -37,16 +38,19 @@ class SavedServices {
  private:
   void want(const std::string& name, Bytes content);
   void write_next();
+  void erase_unclaimed();
 
   Scheduler& scheduler_;
   const Path state_;
   // Without one, nothing is saved.
   const std::optional<Digest> mark_;
-  // Of what each file was last to hold, and what has yet to be written. Empty is no file.
+  // Of what each file was last to hold, and what has yet to be written. Empty is no file. One that
+  // has only been read has a blank digest.
   std::map<std::string, Digest> wanted_;
   std::map<std::string, Bytes> unwritten_;
   // While there is any.
   std::optional<Timer> writer_;
+  Timer sweep_{scheduler_};
   Lifetime lifetime_;
 };
 

@@ -20,6 +20,18 @@ bool Session::take_record(ByteSpan frames) {
   return true;
 }
 
+bool Session::may_purge(ByteSpan frames) const {
+  while (!frames.empty()) {
+    wire::Reader reader(frames);
+    wire::Frame next;
+    const auto* data =
+        wire::Codec<wire::Frame>::read(reader, next) ? std::get_if<frame::Data>(&next) : nullptr;
+    if (data == nullptr || std::ranges::count(abandoned_, data->stream) == 0) return false;
+    frames = reader.rest().subspan(data->size);
+  }
+  return true;
+}
+
 // What `open_early` puts in record 0.
 void Session::take_early(std::uint16_t port, ByteSpan data) {
   if (!line_.take_early()) return;
@@ -45,9 +57,8 @@ bool Session::take(const wire::Frame& next, ByteSpan& rest) {
       [&](frame::Padding) { return all_zero(std::exchange(rest, {})); },
       [&](frame::Data data) {
         if (data.size == 0 || data.size > rest.size()) return false;
-        const ByteSpan bytes = std::exchange(rest, rest.subspan(data.size)).first(data.size);
-        watchdog_.saw_data();
-        return with_stream(data.stream, [&](Stream& stream) { return stream.take_data(bytes); });
+        return take_data(data.stream,
+                         std::exchange(rest, rest.subspan(data.size)).first(data.size));
       },
       [&](frame::Credit credit) {
         return with_stream(credit.stream,
@@ -81,7 +92,7 @@ bool Session::take(const wire::Frame& next, ByteSpan& rest) {
                take_answer(no.stream, no.busy ? OpenOutcome::kBusy : OpenOutcome::kRefused);
       },
       [&](const wire::UnknownKind& other) {
-        on_skippable(other);
+        other.number == wire::kPurgeKind && !client ? line_.allow_purges() : on_skippable(other);
         return true;
       },
       [&](frame::Drain) { return client && !std::exchange(dismissed_, true); },
@@ -91,6 +102,15 @@ bool Session::take(const wire::Frame& next, ByteSpan& rest) {
       },
   };
   return std::visit(handlers, next);
+}
+
+bool Session::take_data(wire::StreamId id, ByteSpan bytes) {
+  watchdog_.saw_data();
+  wasted_ = std::min(wasted_ + 1, kMuchWasted);
+  return with_stream(id, [&](Stream& stream) {
+    wasted_ = std::max(wasted_ - 2, 0);
+    return stream.take_data(bytes);
+  });
 }
 
 bool Session::take_open(const frame::Open& open) {
@@ -135,7 +155,12 @@ bool Session::take_answer(wire::StreamId id, OpenOutcome outcome) {
 bool Session::take_reset(wire::StreamId id) {
   // A host says Opened before it delivers a byte.
   const bool confirmed = !requests_.contains(id);
-  if (side_ == Side::kClient) answer(id, OpenOutcome::kDeclined);
+  if (side_ == Side::kClient) {
+    answer(id, OpenOutcome::kDeclined);
+  } else if (line_.owed_an_answer()) {
+    if (abandoned_.size() == kMostClientStreams) abandoned_.erase(abandoned_.begin());
+    abandoned_.push_back(id);
+  }
   // An application may write and close with bytes unread, which resets the connection.
   if (Stream* stream = find(id)) confirmed ? stream->reset_after_delivery() : stream->take_reset();
   return id < wire::StreamId{opened_};

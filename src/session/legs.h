@@ -6,6 +6,7 @@
 
 #include "crypto/cipher.h"
 #include "session/carrier.h"
+#include "session/send_window.h"
 #include "session/striping.h"
 
 namespace lh::session {
@@ -14,6 +15,7 @@ namespace lh::session {
 struct Leg {
   std::unique_ptr<Carrier> carrier;
   CipherPair ciphers;
+  SendWindow window;
   // Counts of the records that have gone each way on it, and of those not yet acknowledged.
   std::uint32_t sent = 0;
   std::uint32_t received = 0;
@@ -40,7 +42,10 @@ class Legs {
     std::unique_ptr<Leg> leg;
     Stripe stripe;
 
-    bool takes_record() const { return stripe.has_room() && leg->carrier->writable(); }
+    // Under its window.
+    std::size_t room() const {
+      return leg->window.size() - std::min(leg->window.size(), stripe.in_flight());
+    }
   };
   // The older comes first.
   using Pair = std::array<Striped, 2>;

@@ -7,10 +7,14 @@ namespace {
 
 using Kind = wire::SessionHeader::Kind;
 
-// An acknowledgement wakes every relay on the path. The least window holds twice this and more.
+// An acknowledgement wakes every relay on the path.
 constexpr std::uint32_t kRecordsForEachAck = 512;
 constexpr std::size_t kMostOffered = 8;
-constexpr Duration kLongestQueue = 2s;
+// What a second circuit is given, to show what it can carry.
+constexpr std::size_t kTrial = 64;
+// Of two circuits, one may run this many windows ahead of a record that the other holds. If they
+// share a full line, more would only take the place of that record.
+constexpr std::size_t kWindowsAhead = 4;
 // A burst may be what breaks the path, and it leaves before the far side has said what it already
 // has. So if circuits follow each other this closely, each starts with a few records.
 constexpr Duration kShortLived = 30s;
@@ -22,7 +26,7 @@ constexpr std::uint32_t kSomeRecords = 32;
 constexpr double kSlowRecordsPerSecond = 700;
 
 // Each acknowledgement takes a cell, so those of a hundred slow transfers fill a home's uplink.
-// While that is full they wait, for less than half of the least window.
+// While that is full they wait. The sender's window comes to allow for that.
 constexpr std::uint32_t kRecordsForHeldAck = 24;
 constexpr Duration kLongestAckHold = 4s;
 // Afterwards they wait too, or they would keep the modem's queue full, which slows TCP the other
@@ -57,8 +61,7 @@ Line::Line(Scheduler& scheduler, SessionBudget& budget, Owner& owner, Duration r
       outbox_(budget, [&owner] { owner.wake(); }),
       delay_(scheduler),
       late_(scheduler),
-      round_trip_(round_trip),
-      window_(kLongestQueue) {}
+      round_trip_(round_trip) {}
 
 std::unique_ptr<Leg> Line::make_leg(std::unique_ptr<Carrier> carrier, CipherPair ciphers) {
   auto owned = std::make_unique<Leg>(Leg{std::move(carrier), std::move(ciphers)});
@@ -72,11 +75,18 @@ std::unique_ptr<Leg> Line::make_leg(std::unique_ptr<Carrier> carrier, CipherPair
 void Line::start(std::unique_ptr<Carrier> carrier, CipherPair ciphers) {
   if (over() || epoch_ != 0 || connected()) return;
   legs_.use_only(make_leg(std::move(carrier), std::move(ciphers)));
+  start_window(*legs_.first(), SendWindow(guess_));
+}
+
+void Line::start_window(Leg& leg, SendWindow window) const {
+  leg.window = std::move(window);
+  leg.window.set_gentle(gentle_);
 }
 
 void Line::move_to(std::unique_ptr<Carrier> carrier, CipherPair ciphers) {
   if (over()) return;
   ++epoch_;
+  if (ahead_) ahead_->clear();
   use(make_leg(std::move(carrier), std::move(ciphers)));
   // The host moves on the first payload, and its answer proves the circuit.
   send(wire::frame::Ping{});
@@ -108,6 +118,7 @@ bool Line::take_early() {
 }
 
 void Line::use(std::unique_ptr<Leg> leg) {
+  start_window(*leg, SendWindow(connected() ? legs_.first()->window.guess() : guess_));
   legs_.use_only(std::move(leg));
   send_again();
   round_trip_.forget();
@@ -120,7 +131,7 @@ void Line::use(std::unique_ptr<Leg> leg) {
 void Line::send_again() {
   outbox_.rewind();
   timed_.reset();
-  window_.forget_flight();
+  legs_.first()->window.forget_flight(legs_.first()->sent);
   due_ = true;
 }
 
@@ -142,6 +153,7 @@ void Line::use_too(std::unique_ptr<Leg> leg) {
   propose(*leg);
   Leg& first = *legs_.first();
   first.carried = 0;
+  start_window(*leg, SendWindow::second(kTrial));
   legs_.use_too(Stripe(round_trip_.least(), first.sent, outbox_.first_number(),
                        outbox_.next_number(), scheduler_.now()),
                 {std::move(leg), Stripe(round_trip_.least())});
@@ -153,6 +165,7 @@ void Line::drop(const Leg& leg) {
     std::erase_if(offered_, [gone = &leg](const auto& other) { return other.get() == gone; });
     return;
   }
+  guess_ = leg.window.guess();
   legs_.remove(leg);
   if (!connected()) return;
   send_again();
@@ -181,9 +194,13 @@ void Line::receive(Leg& leg, MutableBytes payload) {
   wire::Reader reader(plain);
   wire::SessionHeader header;
   const bool parsed = reader.get(header);
+  const std::uint32_t epoch = epoch_;
   if (!legs_.contains(leg) && !(parsed && follow(leg, header))) return drop(leg);
   heard_ = true;
   if (!parsed || !accept(leg, header, reader.rest())) over_ = true;
+  // The client closed its old circuits before it sent that count.
+  if (purges_ && epoch_ != epoch && !over())
+    outbox_.purge(std::bind_front(&Owner::may_purge, &owner_));
   owner_.wake();
 }
 
@@ -203,7 +220,8 @@ bool Line::acknowledge(std::uint32_t received) {
   if (freed == 0) return true;
   moved_ += freed;
   if (slow_start_) *slow_start_ += freed;
-  window_.acknowledged(now, freed * wire::kRecordSize, round_trip_.least());
+  Leg& leg = *legs_.first();
+  if (legs_.pair() == nullptr) leg.window.acknowledged(now, leg.sent - outbox_.in_flight());
   return true;
 }
 
@@ -217,9 +235,11 @@ bool Line::accept(Leg& leg, const wire::SessionHeader& header, ByteSpan frames) 
   if (header.kind == Kind::kAck) return header.number == 0 && all_zero(frames);
   if (header.kind == Kind::kStripeAck) {
     Stripe* stripe = legs_.stripe_of(leg);
-    return all_zero(frames) &&
-           (stripe == nullptr ||
-            stripe->arrived(header.number, scheduler_.now(), round_trip_.least()));
+    if (!all_zero(frames)) return false;
+    if (stripe == nullptr) return true;
+    if (!stripe->arrived(header.number, scheduler_.now())) return false;
+    leg.window.acknowledged(scheduler_.now(), header.number);
+    return true;
   }
 
   ++leg.received, ++leg.carried;
@@ -271,14 +291,30 @@ void Line::send_within(Duration delay) {
   });
 }
 
-bool Line::has_room() const {
-  // Two circuits have a window each.
-  return room() > 0 &&
-         (legs_.pair() != nullptr || outbox_.size() * wire::kRecordSize < window_.size());
+std::size_t Line::most_held() const {
+  if (legs_.pair() == nullptr) return connected() ? legs_.first()->window.size() : kFirstFlight;
+  const auto& [first, second] = *legs_.pair();
+  const std::size_t with_room = outbox_.in_flight() + first.room() + second.room();
+  if (second.leg->sent < kTrial) return with_room;
+  const std::size_t windows = first.leg->window.size() + second.leg->window.size();
+  return std::min(with_room, kWindowsAhead * windows);
 }
 
-bool Line::wants_data() {
-  return connected() && !over() && has_room() && outbox_.next(false) == nullptr &&
+std::size_t Line::room(Lane lane) const {
+  const std::size_t most = most_held();
+  const std::size_t more = lane == Lane::kQuiet ? std::max(most / 4, kFirstFlight) : 0;
+  // When memory is short, a share may be less than a record.
+  const std::size_t memory = outbox_.room();
+  return std::min(memory > 0 ? memory + wire::kRecordSize : 0, outbox_.data_that_fits(most + more));
+}
+
+void Line::set_gentle(bool gentle) {
+  gentle_ = gentle;
+  legs_.for_each([gentle](Leg& leg) { leg.window.set_gentle(gentle); });
+}
+
+bool Line::wants_data(Lane lane) {
+  return connected() && !over() && room(lane) > 0 && outbox_.next(false) == nullptr &&
          leg_for_record() != nullptr;
 }
 
@@ -286,18 +322,27 @@ Leg* Line::leg_for_record() {
   if (legs_.pair() == nullptr) return legs_.first()->carrier->writable() ? legs_.first() : nullptr;
   const auto& [first, second] = *legs_.pair();
   if (outbox_.in_flight() >= kMostReordered) return nullptr;
-  if (!first.takes_record()) return second.takes_record() ? second.leg.get() : nullptr;
-  const Time now = scheduler_.now();
-  const bool quicker = second.stripe.delay(now) < first.stripe.delay(now);
-  return quicker && second.takes_record() ? second.leg.get() : first.leg.get();
+  // Only quiet streams' records come while neither has room.
+  const auto rank = [now = scheduler_.now()](const Legs::Striped& it) {
+    return std::tuple(it.room() == 0, !it.leg->carrier->writable(), it.stripe.delay(now));
+  };
+  Leg* best = (rank(second) < rank(first) ? second : first).leg.get();
+  return best->carrier->writable() ? best : nullptr;
 }
 
 void Line::transmit(bool more) {
   if (!connected() || over()) return;
+  // An acknowledgement of a repeat may be for the copy that went by an earlier circuit.
+  const bool repeats = outbox_.is_repeating();
   send_queued(more);
+  if (repeats) legs_.for_each([](Leg& leg) { leg.window.forget_flight(leg.sent); });
   if (more) return;
-  window_.sent(scheduler_.now(), outbox_.in_flight() * wire::kRecordSize);
   if (Legs::Pair* pair = legs_.pair()) repeat_late(*pair);
+  legs_.for_each([this](Leg& leg) {
+    const Stripe* stripe = legs_.stripe_of(leg);
+    leg.window.sent(scheduler_.now(), leg.sent,
+                    stripe != nullptr ? stripe->in_flight() : outbox_.in_flight());
+  });
 }
 
 void Line::send_queued(bool more) {
@@ -322,12 +367,12 @@ void Line::repeat_late(Legs::Pair& pair) {
   const Time now = scheduler_.now();
   for (const auto& [one, other] : {std::tie(pair[1], pair[0]), std::tie(pair[0], pair[1])}) {
     const Time sent_by = now - one.stripe.delay(now) - kLongQueue;
-    while (one.stripe.outruns(other.stripe, now) && one.takes_record()) {
+    while (one.stripe.outruns(other.stripe, now) && one.room() > 0 &&
+           one.leg->carrier->writable()) {
       const auto number = other.stripe.take_late(sent_by);
       if (!number) break;
       if (Outbox::Record* record = outbox_.find(*number)) send_record(*one.leg, *number, *record);
     }
-    one.stripe.flushed(now);
   }
   if (!outbox_.empty() && !late_.running()) late_.start(kLongQueue / 2, [this] { owner_.wake(); });
 }
@@ -374,11 +419,18 @@ void Line::emit(Leg& leg, Kind kind, std::uint32_t number, Outbox::Record& recor
 }
 
 bool Line::is_slow() const {
-  if (!timed_ || legs_.pair() != nullptr) return false;
+  // A conversation would wait for the slower of two.
+  if (!timed_ || legs_.pair() != nullptr || gentle_) return false;
   const Duration age = scheduler_.now() - timed_->sent;
   const std::uint32_t moved = moved_ - timed_->moved;
   return age > round_trip_.least() + kLongQueue && moved >= kSomeRecords &&
          moved < kSlowRecordsPerSecond * in_seconds(age);
+}
+
+Duration Line::overdue() const {
+  Duration most{};
+  legs_.for_each([&](Leg& leg) { most = std::max(most, leg.window.overdue(scheduler_.now())); });
+  return most;
 }
 
 bool Line::needs_timing() const { return received_ >= kSomeRecords && outbox_.empty(); }
@@ -403,7 +455,6 @@ void Line::keep_quicker() {
 void Line::suspect() {
   // An answer that comes after all has timed an outage, and not the path.
   timed_.reset();
-  window_.forget_flight();
   if (connected()) legs_.first()->carrier->suspect();
 }
 

@@ -12,6 +12,8 @@ inline constexpr Duration kAckDelay = 25ms;
 // On a fast stream, acknowledgements and credit wait this long for each other.
 inline constexpr Duration kBusyAckDelay = 4ms;
 
+enum class Lane : std::uint8_t { kQuiet, kBulk };
+
 // Delivers records in order and exactly once, over one circuit after another. Each circuit has its
 // own keys with counted nonces, so a payload that is changed, lost, repeated or moved ends that
 // circuit, and the next one goes on from the last record received. Beside a slow circuit the client
@@ -23,6 +25,9 @@ class Line {
    public:
     // The frames of the next record. False if they break the protocol.
     virtual bool take_record(ByteSpan frames) = 0;
+    // The client has moved, and has none of the records that this side holds. Whether the one with
+    // these frames can be left out.
+    virtual bool may_purge(ByteSpan frames) const = 0;
     // Something may have changed: look at the line, and `transmit`, soon.
     virtual void wake() = 0;
 
@@ -44,6 +49,9 @@ class Line {
   // The host keeps a few of these, and follows the client to the one that it speaks on.
   void offer(std::unique_ptr<Carrier> carrier, CipherPair ciphers);
 
+  // For a host whose client has sent wire::kPurgeKind.
+  void allow_purges() { purges_ = true; }
+
   // For a client, before its first turn. The host may already have all that is queued, as record 0.
   void count_as_sent();
   // For the same: the host takes the first circuit for one that the client has moved to.
@@ -56,12 +64,12 @@ class Line {
   void send_data(wire::StreamId stream, ByteSpan data);
   // Sends what the circuit will take. With `more` to come, a record that has room stays.
   void transmit(bool more = false);
-  // Whether more data may be queued.
-  bool has_room() const;
-  // How much more its memory allows.
-  std::size_t room() const { return outbox_.room(); }
+  // How many more bytes of a stream may be queued. A quiet one may pass the window a little.
+  std::size_t room(Lane lane) const;
   // Whether more data would leave at once.
-  bool wants_data();
+  bool wants_data(Lane lane);
+  // See SendWindow.
+  void set_gentle(bool gentle);
 
   // Says goodbye and frees everything.
   void close();
@@ -81,6 +89,8 @@ class Line {
   bool is_slow() const;
   // Whether a transfer has begun to arrive, and `is_slow` needs a record of ours to time.
   bool needs_timing() const;
+  // How much longer than the path itself needs its oldest record has waited for an answer.
+  Duration overdue() const;
   const RoundTrip& round_trip() const { return round_trip_; }
 
  private:
@@ -92,6 +102,7 @@ class Line {
   };
 
   std::unique_ptr<Leg> make_leg(std::unique_ptr<Carrier> carrier, CipherPair ciphers);
+  void start_window(Leg& leg, SendWindow window) const;
   void use(std::unique_ptr<Leg> leg);
   void drop(const Leg& leg);
   bool can_pair() const {
@@ -108,6 +119,8 @@ class Line {
   bool take_in_order(ByteSpan frames);
   void send_within(Duration delay);
   void send_queued(bool more);
+  // The most records that may be unacknowledged.
+  std::size_t most_held() const;
   // Null if neither takes a new record now.
   Leg* leg_for_record();
   void repeat_late(Legs::Pair& pair);
@@ -138,7 +151,10 @@ class Line {
   Timer late_;
   std::optional<Timed> timed_;
   RoundTrip round_trip_;
-  SendWindow window_;
+  // The window of the next circuit.
+  std::size_t guess_ = SendWindow::kGuess;
+  bool gentle_ = false;
+  bool purges_ = false;
   std::optional<Time> last_move_;
   // Set on a circuit that soon follows another: how many records it may have in flight.
   std::optional<std::size_t> slow_start_;

@@ -25,6 +25,14 @@ std::size_t Outbox::room() const {
   return most - std::min(most, share_.held());
 }
 
+std::size_t Outbox::data_that_fits(std::size_t records) const {
+  constexpr std::size_t kInRecord = wire::kRecordSize - wire::kDataHeaderSize;
+  if (count_ > records) return 0;
+  const bool last_was_sent = fresh_number_ - first_number_ == count_;
+  const std::size_t used = last_was_sent ? kInRecord : blocks_.back().back().size;
+  return (records - count_) * kInRecord + (kInRecord - std::min(kInRecord, used));
+}
+
 void Outbox::discard() {
   failed_ = true;
   blocks_.clear();
@@ -114,6 +122,23 @@ void Outbox::rewind() {
   next_block_ = blocks_.begin();
   next_place_ = gone_;
   next_number_ = first_number_;
+}
+
+void Outbox::purge(const std::function<bool(ByteSpan frames)>& is_unwanted) {
+  const Blocks old = std::exchange(blocks_, {});
+  count_ = 0;
+  next_block_ = blocks_.end();
+  next_number_ = fresh_number_ = first_number_;
+  for (const std::vector<Record>& block : old) {
+    for (const Record& record : std::span(block).subspan(std::exchange(gone_, 0))) {
+      const ByteSpan frames = ByteSpan(record.bytes).subspan(wire::kSessionHeaderSize, record.size);
+      if (is_unwanted(frames)) continue;
+      add_record();
+      std::ranges::copy(frames, last().bytes.begin() + wire::kSessionHeaderSize);
+      last().size = frames.size();
+    }
+  }
+  share_.release(share_.held() - count_ * wire::kRecordSize);
 }
 
 bool Outbox::acknowledge(std::uint32_t count) {

@@ -7,7 +7,8 @@ namespace lh::session {
 
 // The records that the far side has not acknowledged, kept to be sent again on the next circuit.
 // Frames are added to the last record until it is full or has been sent; after that it never
-// changes, so a number always means the same bytes. It costs 1 KiB a record, and nothing if empty.
+// changes, so a number means the same bytes until a purge. It costs 1 KiB a record, and nothing if
+// empty.
 class Outbox {
  public:
   struct Record {
@@ -28,11 +29,16 @@ class Outbox {
   Record* next(bool partial);
   std::uint32_t next_number() const { return next_number_; }
   void mark_sent();
+  // Whether the next record has left before, on another circuit.
+  bool is_repeating() const { return next_number_ != fresh_number_; }
   // One that has been sent. Null once it is acknowledged.
   Record* find(std::uint32_t number);
   std::uint32_t first_number() const { return first_number_; }
   // A new circuit starts from the oldest.
   void rewind();
+  // Drops some records, and numbers the rest anew. Only while the far side has none of them, and
+  // none can still reach it.
+  void purge(const std::function<bool(ByteSpan frames)>& is_unwanted);
   // Refuses a count that goes back, or covers a record that has never been sent.
   [[nodiscard]] bool acknowledge(std::uint32_t count);
 
@@ -42,6 +48,8 @@ class Outbox {
   std::size_t in_flight() const { return next_number_ - first_number_; }
   // For more data, in bytes.
   std::size_t room() const;
+  // How much of one stream's data fits before it holds more than that many records.
+  std::size_t data_that_fits(std::size_t records) const;
   // Records were lost to the budget, or the far side makes it grow and acknowledges nothing.
   bool failed() const { return failed_; }
   void discard();

@@ -16,6 +16,8 @@ constexpr int kReadsInATurn = 16;
 constexpr Duration kOpenDelay = 1ms;
 
 constexpr Duration kSlowReportGap = 1s;
+// A first visit takes less than this.
+constexpr Duration kBacklog = 1500ms;
 
 }  // namespace
 
@@ -87,6 +89,11 @@ bool Session::accepts_streams() const {
   return !line_.over() && !draining_ && !dismissed_ && streams_.size() < kMostClientStreams &&
          opened_ < std::numeric_limits<std::uint32_t>::max() && (line_.connected() || !idle()) &&
          !watchdog_.long_lost(scheduler_.now());
+}
+
+// A path that is silent is the watchdog's to judge.
+bool Session::is_backlogged() const {
+  return line_.overdue() > kBacklog && last_heard() > scheduler_.now() - kBacklog;
 }
 
 wire::StreamId Session::open(std::uint16_t port, ByteSpan already_read, OpenDone done) {
@@ -219,8 +226,8 @@ void Session::wants_to_deliver(wire::StreamId id) {
   wake();
 }
 
-void Session::wants_to_collect(wire::StreamId id, bool was_quiet) {
-  to_collect_.insert(was_quiet ? to_collect_.begin() : to_collect_.end(), id);
+void Session::wants_to_collect(wire::StreamId id, Lane lane) {
+  (lane == Lane::kQuiet ? quiet_ : bulk_).push_back(id);
   wake();
 }
 
@@ -236,7 +243,7 @@ void Session::turn() {
   if (line_.over() || (leaving && idle())) end();
   report();
   awake_ = false;
-  if (!to_deliver_.empty() || (!to_collect_.empty() && line_.wants_data())) wake();
+  if (!to_deliver_.empty() || next_lane()) wake();
 }
 
 void Session::deliver() {
@@ -247,30 +254,48 @@ void Session::deliver() {
     found->second.deliver(now);
     if (!found->second.over()) continue;
     streams_.erase(found);
-    to_collect_.remove(id);
+    quiet_.remove(id);
+    bulk_.remove(id);
+    note_conversation(id, false);
     if (side_ == Side::kClient) answer(id, OpenOutcome::kLost);
   }
+}
+
+std::optional<Lane> Session::next_lane() {
+  if (quiet_.empty() && bulk_.empty()) return std::nullopt;
+  const Lane lane = quiet_.empty() ? Lane::kBulk : Lane::kQuiet;
+  return line_.wants_data(lane) ? std::optional(lane) : std::nullopt;
 }
 
 void Session::collect() {
   line_.transmit(true);
   // Filled before it is read. The compiler would otherwise zero it on every turn.
   ByteArray<kMostRead> scratch __attribute__((uninitialized));  // NOLINT(*-member-init)
-  for (int i = 0; i < kReadsInATurn && !to_collect_.empty() && line_.wants_data(); ++i) {
+  std::optional<Lane> lane;
+  for (int i = 0; i < kReadsInATurn && (lane = next_lane()); ++i) {
     const Time now = scheduler_.now();
     const bool quick = now - std::exchange(last_read_, now) < kQuickRead;
     read_size_ =
         std::clamp(quick ? read_size_ + kLeastRead : read_size_ / 4, kLeastRead, kMostRead);
 
-    const wire::StreamId id = to_collect_.front();
-    to_collect_.pop_front();
+    std::list<wire::StreamId>& waiting = lane == Lane::kQuiet ? quiet_ : bulk_;
+    const wire::StreamId id = waiting.front();
+    waiting.pop_front();
     Stream* stream = find(id);
     if (stream == nullptr) continue;
-    stream->collect(MutableBytes(scratch).first(std::clamp(line_.room(), kLeastRead, read_size_)));
+    const std::size_t most =
+        std::max(line_.room(Lane::kBulk), lane == Lane::kQuiet ? kQuietRead : 0);
+    stream->collect(MutableBytes(scratch).first(std::min(most, read_size_)));
+    note_conversation(id, stream->is_conversation());
     if (stream->over()) wants_to_deliver(id);
     watchdog_.saw_data();
     line_.transmit(true);
   }
+}
+
+void Session::note_conversation(wire::StreamId id, bool is_one) {
+  const bool changed = is_one ? conversations_.insert(id).second : conversations_.erase(id) == 1;
+  if (changed) line_.set_gentle(!conversations_.empty());
 }
 
 void Session::watch() {
@@ -307,6 +332,10 @@ void Session::watch_speed() {
   // Later ones are timed by their credit.
   if (!streams_.empty() && line_.needs_timing() && !std::exchange(has_timed_transfer_, true))
     line_.send(wire::frame::Ping{}, kAckDelay);
+  if (wasted_ == kMuchWasted && is_backlogged() && scheduler_.now() >= next_clog_report_) {
+    next_clog_report_ = scheduler_.now() + kResumeGap;
+    later([this] { on_clogged(); });
+  }
   if (!line_.is_slow() || scheduler_.now() < next_slow_report_) return;
   next_slow_report_ = scheduler_.now() + kSlowReportGap;
   later([this] { on_slow(); });

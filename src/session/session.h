@@ -30,6 +30,7 @@ class Session final : private Line::Owner, private Stream::Owner {
   Callback<> on_needs_circuit;
   Callback<> on_recovered;
   Callback<> on_slow;
+  Callback<> on_clogged;
   Callback<wire::StreamId, std::uint16_t> on_open;
   Callback<bool> on_promise;
   // It runs at once, and must not destroy the session.
@@ -53,8 +54,11 @@ class Session final : private Line::Owner, private Stream::Owner {
   void add_circuit(std::unique_ptr<Carrier> carrier, CipherPair ciphers) {
     line_.add(std::move(carrier), std::move(ciphers));
   }
+  void allow_purges() { line_.send(wire::UnknownKind{wire::kPurgeKind, {}}); }
   void count_as_moved() { line_.count_as_moved(); }
   bool accepts_streams() const;
+  bool is_backlogged() const;
+  std::optional<Time> last_heard() const { return watchdog_.last_heard(); }
   bool answers_late(Duration within) const {
     return line_.connected() && watchdog_.answers_late(scheduler_.now() - within);
   }
@@ -72,6 +76,8 @@ class Session final : private Line::Owner, private Stream::Owner {
   [[nodiscard]] bool may_resume();
 
  private:
+  static constexpr int kMuchWasted = 16;
+
   // A stream that the host has not answered. On a host it outlasts a reset until its owner answers,
   // so that opening and resetting cannot start dials without limit.
   struct Request {
@@ -83,12 +89,14 @@ class Session final : private Line::Owner, private Stream::Owner {
 
   void wake() override;
   void wants_to_deliver(wire::StreamId id) override;
-  void wants_to_collect(wire::StreamId id, bool was_quiet) override;
+  void wants_to_collect(wire::StreamId id, Lane lane) override;
 
   // The far side's frames (frames.cpp). False if one breaks the protocol.
   bool take_record(ByteSpan frames) override;
+  bool may_purge(ByteSpan frames) const override;
   void take_early(std::uint16_t port, ByteSpan data);
   bool take(const wire::Frame& next, ByteSpan& rest);
+  bool take_data(wire::StreamId id, ByteSpan bytes);
   bool take_open(const wire::frame::Open& open);
   void take_ask(const wire::frame::Ask& ask);
   bool take_promise(bool given);
@@ -100,6 +108,9 @@ class Session final : private Line::Owner, private Stream::Owner {
   void turn();
   void deliver();
   void collect();
+  // The one to read from, if the line would take that at once.
+  std::optional<Lane> next_lane();
+  void note_conversation(wire::StreamId id, bool is_one);
   void watch();
   void watch_speed();
   void report();
@@ -126,12 +137,20 @@ class Session final : private Line::Owner, private Stream::Owner {
   // On a client, those that have had no answer. On a host, those of this turn.
   std::size_t asks_ = 0;
   std::vector<wire::StreamId> to_deliver_;
-  // Busy streams take turns. One that was quiet goes to the front, for one read.
-  std::list<wire::StreamId> to_collect_;
+  // The streams of each lane take turns, and the quiet lane goes first.
+  std::list<wire::StreamId> quiet_;
+  std::list<wire::StreamId> bulk_;
+  // While there is one, the line keeps its queue as short as it can.
+  std::set<wire::StreamId> conversations_;
   std::size_t read_size_ = 0;
   Time last_read_;
   wire::frame::WayBack way_back_;
 
+  // On a host: the last streams that the client has reset.
+  std::vector<wire::StreamId> abandoned_;
+  // On a client: by how many the latest Data frames for streams that are gone outnumber the rest.
+  int wasted_ = 0;
+  Time next_clog_report_;
   Time next_slow_report_;
   bool has_timed_transfer_ = false;
 

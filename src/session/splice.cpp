@@ -196,14 +196,13 @@ bool Splice::needs_polling() const {
 }
 
 void Splice::expect_reading() {
-  if (!next_poll_.running() || polls_ <= 1) return;
-  polls_ = 1;
-  next_poll_.start(kFirstPoll, wake_);
+  if (next_poll_.running() && polls_ > 1) poll_soon();
 }
 
+// A poll that is due is brought forward, and never dropped: no `settle` may follow this event.
 void Splice::poll_soon() {
-  next_poll_.stop();
-  polls_ = 0;
+  polls_ = next_poll_.running() ? 1 : 0;
+  if (next_poll_.running()) next_poll_.start(kFirstPoll, wake_);
 }
 
 }  // namespace lh

@@ -8,6 +8,8 @@ constexpr Duration kFirstPause = 500ms;
 constexpr Duration kFirstBlindPause = 8s;
 constexpr Duration kLongestPause = 32s;
 constexpr int kFlowPerPause = 16;
+// More than the handshakes of TLS, HTTP/2 or ssh make.
+constexpr std::uint8_t kConversation = 16;
 
 }  // namespace
 
@@ -32,9 +34,9 @@ void Stream::want_delivery() {
   if (!std::exchange(delivery_wanted_, true)) owner_.wants_to_deliver(id_);
 }
 
-void Stream::want_collection(bool was_quiet) {
+void Stream::want_collection(Lane lane) {
   if (!pipe_ || !splice_.receiving(kNear).has_more()) return;
-  if (!std::exchange(collection_wanted_, true)) owner_.wants_to_collect(id_, was_quiet);
+  if (!std::exchange(collection_wanted_, true)) owner_.wants_to_collect(id_, lane);
 }
 
 void Stream::attach(std::unique_ptr<Pipe> pipe, ByteSpan to_pipe) {
@@ -51,7 +53,7 @@ void Stream::attach(std::unique_ptr<Pipe> pipe, ByteSpan to_pipe) {
   inbox_.add_in_front(to_pipe);
   mind_budget();
   want_delivery();
-  want_collection(true);
+  want_collection(Lane::kQuiet);
 }
 
 void Stream::send_early(ByteSpan data) {
@@ -59,7 +61,8 @@ void Stream::send_early(ByteSpan data) {
   credit_ -= data.size();
   if (is_cut()) return;
   splice_.moved(kNear, data.size());
-  unsent_.empty() && line_.has_room() ? line_.send_data(id_, data) : append(unsent_, data);
+  const bool fits = unsent_.empty() && line_.room(Lane::kQuiet) > 0;
+  fits ? line_.send_data(id_, data) : append(unsent_, data);
 }
 
 void Stream::mind_budget() {
@@ -203,6 +206,8 @@ void Stream::collect(MutableBytes scratch) {
   settle();
 }
 
+bool Stream::is_conversation() const { return short_reads_ == kConversation; }
+
 void Stream::read_once(MutableBytes scratch) {
   const Transfer read = pipe_->read(scratch);
   if (read.status == Transfer::kDone) {
@@ -210,8 +215,14 @@ void Stream::read_once(MutableBytes scratch) {
     credit_ -= read.size;
     line_.send_data(id_, scratch.first(read.size));
     splice_.moved(kNear, read.size);
+    const bool has_drained = read.size < scratch.size();
+    if (read.size >= wire::kRecordSize) {
+      short_reads_ = 0;
+    } else if (has_drained && short_reads_ < kConversation) {
+      ++short_reads_;
+    }
     // Even after a short read, so that an end that is already there shares the last cell.
-    want_collection();
+    want_collection(has_drained && read.size < kQuietRead ? Lane::kQuiet : Lane::kBulk);
   } else {
     take_read_failure(read.status);
   }
@@ -224,7 +235,7 @@ void Stream::take_read_failure(Transfer::Status status) {
   } else if (status == Transfer::kFailed || (splice_.is_broken(kNear) && !pipe_->is_gated())) {
     splice_.take_cut(kNear);
   } else {
-    pipe_->when_readable([this] { want_collection(true); });
+    pipe_->when_readable([this] { want_collection(Lane::kQuiet); });
   }
 }
 

@@ -7,6 +7,9 @@
 
 namespace lh::session {
 
+// A stream that has less than this to send at a time goes ahead of the others.
+inline constexpr std::size_t kQuietRead = 4 << 10;
+
 // Moves one stream's bytes between a pipe and the line, which are the near and far sides of its
 // Splice. It has no send buffer: it reads only what the far side has room for, and only when the
 // line can send it.
@@ -16,7 +19,7 @@ class Stream final : private StreamSide {
    public:
     // Call `deliver`, or `collect`, soon. Neither comes again until then.
     virtual void wants_to_deliver(wire::StreamId stream) = 0;
-    virtual void wants_to_collect(wire::StreamId stream, bool was_quiet) = 0;
+    virtual void wants_to_collect(wire::StreamId stream, Lane lane) = 0;
 
    protected:
     ~Owner() = default;
@@ -48,6 +51,8 @@ class Stream final : private StreamSide {
   void deliver(Time now);
   // Reads once from the pipe into the line, through `scratch`.
   void collect(MutableBytes scratch);
+  // It sends one short message after another, as a call, a chat or a terminal does.
+  bool is_conversation() const;
   void reset();
 
   // False once the far side has nothing more to say or to hear.
@@ -77,7 +82,7 @@ class Stream final : private StreamSide {
   std::uint64_t question() const override { return their_question_; }
 
   void want_delivery();
-  void want_collection(bool was_quiet = false);
+  void want_collection(Lane lane = Lane::kBulk);
   bool of_host() const { return side_ == Side::kHost; }
   bool expects_data() const { return splice_.receiving(kFar).is<receiving::Open>(); }
   bool complete() const;
@@ -117,6 +122,8 @@ class Stream final : private StreamSide {
     std::size_t unread;
   };
   std::optional<Pause> pause_;
+  // Reads in a row that have filled no record, up to a conversation's.
+  std::uint8_t short_reads_ = 0;
   Life life_ = Life::kLive;
   bool pipe_full_ = false;
   bool delivery_wanted_ = false;

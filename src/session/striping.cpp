@@ -1,7 +1,5 @@
 #include "session/striping.h"
 
-#include "wire/session.h"
-
 namespace lh::session {
 
 Stripe::Stripe(Duration round_trip, std::uint32_t count, std::uint32_t first, std::uint32_t next,
@@ -16,10 +14,6 @@ bool Stripe::outruns(const Stripe& other, Time now) const {
   return rate > 2 * other.rate_.per_second(now);
 }
 
-bool Stripe::has_room() const {
-  return flight_.size() < kMostReordered && flight_.size() * wire::kRecordSize < window_.size();
-}
-
 Duration Stripe::delay(Time now) const {
   return flight_.empty() ? delay_ : std::max(delay_, now - flight_.front().at);
 }
@@ -29,9 +23,7 @@ void Stripe::sent(std::uint32_t number, Time now) {
   ++count_, ++timely_;
 }
 
-void Stripe::flushed(Time now) { window_.sent(now, flight_.size() * wire::kRecordSize); }
-
-bool Stripe::arrived(std::uint32_t count, Time now, Duration round_trip) {
+bool Stripe::arrived(std::uint32_t count, Time now) {
   const auto left = static_cast<std::int32_t>(count_ - count);
   if (left < 0) return false;
   const std::size_t before = flight_.size();
@@ -42,7 +34,6 @@ bool Stripe::arrived(std::uint32_t count, Time now, Duration round_trip) {
   timely_ = std::min(timely_, flight_.size());
   rate_.count(now, static_cast<double>(before - flight_.size()));
   last_rate_ = rate_.per_second(now);
-  window_.acknowledged(now, (before - flight_.size()) * wire::kRecordSize, round_trip);
   return true;
 }
 
@@ -58,10 +49,14 @@ std::optional<std::uint32_t> Stripe::take_late(Time sent_by) {
 
 ReorderBuffer::ReorderBuffer(SessionBudget& budget, Task evicted)
     : share_(budget, [this, evicted = std::move(evicted)] {
-        records_.clear();
-        share_.release(share_.held());
+        clear();
         evicted();
       }) {}
+
+void ReorderBuffer::clear() {
+  records_.clear();
+  share_.release(share_.held());
+}
 
 void ReorderBuffer::add(std::uint32_t number, ByteSpan frames) {
   if (records_.try_emplace(number, frames.begin(), frames.end()).second) share_.hold(frames.size());

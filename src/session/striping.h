@@ -6,7 +6,7 @@
 
 #include "base/bytes.h"
 #include "base/rate.h"
-#include "session/send_window.h"
+#include "session/budget.h"
 
 namespace lh::session {
 
@@ -17,7 +17,7 @@ inline constexpr Duration kLongQueue = 300ms;
 
 // What has been sent on one of a session's two circuits, and is not known to have arrived by it.
 // Records are used in order, so one that stands in a slow circuit's queue holds up the quick
-// circuit's too. Each circuit is therefore given only what it delivers with no long queue.
+// circuit's too.
 class Stripe {
  public:
   explicit Stripe(Duration round_trip) : delay_(round_trip) {}
@@ -26,7 +26,7 @@ class Stripe {
   Stripe(Duration round_trip, std::uint32_t count, std::uint32_t first, std::uint32_t next,
          Time now);
 
-  bool has_room() const;
+  std::size_t in_flight() const { return flight_.size(); }
   // Whether it should repeat what is late on the other. A short queue does not show that: two
   // circuits behind one full link deliver at the same rate, and a repeat only takes a new record's
   // place.
@@ -35,10 +35,8 @@ class Stripe {
   Duration delay(Time now) const;
 
   void sent(std::uint32_t number, Time now);
-  // All that can be sent for now has been.
-  void flushed(Time now);
   // `count` records in all have arrived by this circuit. False if that many were never sent.
-  [[nodiscard]] bool arrived(std::uint32_t count, Time now, Duration round_trip);
+  [[nodiscard]] bool arrived(std::uint32_t count, Time now);
 
   // A record that was sent by that time, for the other circuit to repeat. Each is given once. The
   // newest comes first, since this circuit is about to deliver the oldest.
@@ -61,7 +59,6 @@ class Stripe {
   // In records. The second does not fade while the circuit has nothing to carry.
   Rate rate_{500ms};
   double last_rate_ = 0;
-  SendWindow window_{kLongQueue};
 };
 
 // Records that have overtaken an earlier one on the other circuit.
@@ -72,6 +69,7 @@ class ReorderBuffer {
 
   void add(std::uint32_t number, ByteSpan frames);
   std::optional<Bytes> take(std::uint32_t number);
+  void clear();
 
  private:
   std::map<std::uint32_t, Bytes> records_;

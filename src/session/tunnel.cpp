@@ -90,6 +90,7 @@ ClientTunnel::ClientTunnel(Scheduler& scheduler, SessionBudget& budget,
     if (const auto proof = body_of<wire::KeyProof>(frame)) on_proof(*proof);
   };
   session_->on_slow = [this] { on_slow(); };
+  session_->on_clogged = [this] { on_clogged(); };
   session_->on_recovered = [this] { on_recovered(); };
 }
 
@@ -98,6 +99,9 @@ void ClientTunnel::add_circuit(std::unique_ptr<Circuit> circuit, Established est
                         std::move(established.transport.ciphers));
 }
 
+void ClientTunnel::allow_purges() { session_->allow_purges(); }
+bool ClientTunnel::is_backlogged() const { return session_->is_backlogged(); }
+std::optional<Time> ClientTunnel::last_heard() const { return session_->last_heard(); }
 bool ClientTunnel::accepts_streams() const { return session_->accepts_streams(); }
 
 bool ClientTunnel::answers_late(Duration within) const { return session_->answers_late(within); }

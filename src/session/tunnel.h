@@ -79,6 +79,9 @@ class ClientTunnel final : public Tunnel {
   Callback<> on_recovered;
   // A transfer is held up by its path. It comes each second while that lasts.
   Callback<> on_slow;
+  // The path holds a long queue for streams that are gone. To be rid of it, call `allow_purges`,
+  // and then `resume` on a new circuit. The session bounds how often this comes.
+  Callback<> on_clogged;
 
   // The answer to the oldest `ask`. If true, one stream may be opened with no `done`.
   Callback<bool> on_promise;
@@ -88,9 +91,17 @@ class ClientTunnel final : public Tunnel {
   // As `resume`, but the session uses this circuit beside the one that it has.
   void add_circuit(std::unique_ptr<Circuit> circuit, Established established);
 
+  // Lets the host leave out, at each `resume`, what it has sent on streams that this side has
+  // reset.
+  void allow_purges();
+
   // False once it is draining, over or full, or has been a second without a circuit: start another
   // session. A stream that is opened within that second leaves when a circuit comes.
   bool accepts_streams() const;
+  // A transfer has left so long a queue on its path that a new session would answer sooner.
+  bool is_backlogged() const;
+  // Nothing if the host has only greeted.
+  std::optional<Time> last_heard() const;
   // Its circuit stands and has lately stalled and gone on, as behind a transfer on a thin line.
   // The host was last heard `within` that time.
   bool answers_late(Duration within) const;

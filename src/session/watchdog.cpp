@@ -41,7 +41,7 @@ Watchdog::Watchdog(Side side, Time now)
 
 void Watchdog::heard(Time now) {
   quiet_since_ = sign_of_life_ = now;
-  ever_heard_ = true;
+  last_heard_ = now;
   lost_since_.reset();
   if (std::exchange(asking_, false)) {
     recovered_ = true;
@@ -74,7 +74,7 @@ Watchdog::Action Watchdog::poll(Time now, const Facts& facts) {
   if (busy && reached(now, sign_of_life_ + kLongestSilence)) return Action::kGiveUp;
 
   if (side_ == Side::kClient) return poll_client(now, facts);
-  if (!ever_heard_ && reached(now, hang_up_at_ - kLastCall) && facts.connected) {
+  if (!last_heard_ && reached(now, hang_up_at_ - kLastCall) && facts.connected) {
     if (!busy && !std::exchange(dismissed_, true)) return Action::kDismiss;
     if (reached(now, hang_up_at_)) return Action::kHangUp;
   }
@@ -84,7 +84,7 @@ Watchdog::Action Watchdog::poll(Time now, const Facts& facts) {
 // An idle session outlasts its circuit: its client may not know of the break until it next sends a
 // request, which it has by then confirmed to the application.
 Time Watchdog::host_limit(Time now, const Facts& facts) {
-  if (!ever_heard_) return first_word_by_;
+  if (!last_heard_) return first_word_by_;
   if (facts.connected || (!facts.has_streams && !facts.owed)) return sign_of_life_ + kHostWaitsIdle;
   if (!lost_since_) lost_since_ = now;
   return *lost_since_ + kHostWaitsForResume;

@@ -34,6 +34,7 @@ class Watchdog {
 
   // An authentic payload has come.
   void heard(Time now);
+  std::optional<Time> last_heard() const { return last_heard_; }
   // Stream data has passed, so a silence that follows is more likely to be a cut.
   void saw_data() { pings_ = 0; }
   // The client has taken a new circuit.
@@ -68,13 +69,13 @@ class Watchdog {
   Time quiet_since_;
   // When the far side was last heard, or this side last had no need to hear it.
   Time sign_of_life_;
+  std::optional<Time> last_heard_;
   std::optional<Time> lost_since_;
   Time deadline_ = Time::max();
   Allowance<> asks_{kResumeGap, kQuickResumes};
   int pings_ = 0;
   int false_alarms_ = 0;
   Time last_false_alarm_;
-  bool ever_heard_ = false;
   bool dismissed_ = false;
   bool was_owed_ = false;
   bool was_busy_ = false;

@@ -12,8 +12,8 @@
 #include "base/random.h"
 #include "control/ask.h"
 #include "crypto/key_file.h"
-#include "linux/system_loop.h"
 #include "relay/relay.h"
+#include "system/system_loop.h"
 #include "wire/stored.h"
 
 namespace lh {

@@ -2,8 +2,8 @@
 
 #include "base/json.h"
 #include "linux/process.h"
-#include "linux/state_folder.h"
 #include "roster/network_file.h"
+#include "system/state_folder.h"
 
 namespace lh {
 

@@ -41,7 +41,7 @@ struct ForkRequest {
   NodeId relay;
   Opening next;
   std::optional<Pass> pass;
-  Extensions<> extensions;
+  Extensions<TellIfLate> extensions;
   LH_FIELDS(relay, next, pass, extensions)
 };
 LH_MESSAGE(ForkRequest);

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "crypto/noise.h"
-#include "wire/extensions.h"
+#include "wire/late.h"
 #include "wire/one_of.h"
 
 // What an origin and a relay say to each other.
@@ -59,7 +59,7 @@ using HopRole = OneOf<Kind<0, Forward>, Kind<1, Await>, Kind<2, Join>, Kind<3, T
 struct HopRequest {
   std::uint8_t position = 0;
   HopRole role;
-  Extensions<> extensions = greased();
+  Extensions<TellIfLate> extensions = greased<Extensions<TellIfLate>>();
   LH_FIELDS(position, role, extensions)
 };
 LH_MESSAGE(HopRequest);

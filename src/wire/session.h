@@ -222,8 +222,13 @@ LH_MESSAGE(Frame);
 
 inline constexpr std::size_t kDataHeaderSize = 7;
 
-// The bodies of two skippable frames. They are not among Frame's kinds, since a reader must step
-// over one that does not decode, as release 0.4.1 does. See docs/protocol/keys.md.
+// A skippable frame with no body. The client promises to forget, whenever it moves to a new
+// circuit, the records that came out of order. So the host may then take back those that it still
+// holds.
+inline constexpr std::uint8_t kPurgeKind = 130;
+
+// The bodies of two more skippable frames. They are not among Frame's kinds, since a reader must
+// step over one that does not decode, as release 0.4.1 does. See docs/protocol/keys.md.
 
 // Asks the host to show that it has that period's signing key.
 struct KeyChallenge {

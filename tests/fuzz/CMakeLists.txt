@@ -3,7 +3,8 @@
 set(src ${PROJECT_SOURCE_DIR}/src)
 file(GLOB sources CONFIGURE_DEPENDS *.cpp
   ${src}/base/*.cpp ${src}/crypto/*.cpp ${src}/wire/*.cpp ${src}/roster/*.cpp ${src}/link/*.cpp
-  ${src}/linux/*.cpp ${src}/relay/*.cpp ${src}/runtime/*.cpp ${src}/session/*.cpp)
+  ${src}/linux/*.cpp ${src}/relay/*.cpp ${src}/runtime/*.cpp ${src}/session/*.cpp
+  ${src}/system/*.cpp)
 list(REMOVE_ITEM sources ${src}/relay/bridge_relay.cpp ${src}/relay/relay.cpp ${src}/session/tunnel.cpp)
 foreach(name
     authority/agreement authority/capacity_steps
@@ -13,7 +14,8 @@ foreach(name
     dirstore/arc_record dirstore/catch_up dirstore/seat_reading
     directory/descriptor dirstore/directory dirstore/notices dirstore/seal_label
     directory/rings dirstore/seat dirstore/shelf directory/toll feed/enrolment http/html
-    http/http_message names/name names/name_list proxy/address_book proxy/browser_headers proxy/dialect proxy/error_page
+    http/http_message launcher/pasted_url
+    names/name names/name_list proxy/address_book proxy/browser_headers proxy/dialect proxy/error_page
     proxy/failure proxy/http_exchange proxy/http_proxy proxy/socks)
   list(APPEND sources ${src}/${name}.cpp)
 endforeach()

@@ -2,8 +2,8 @@
 
 #include <map>
 
-#include "linux/system_loop.h"
 #include "support/temp_folder.h"
+#include "system/system_loop.h"
 #include "wire/cell.h"
 #include "wire/codec.h"
 

@@ -6,7 +6,7 @@
 
 #include "base/log.h"
 #include "fuzz.h"
-#include "linux/system_loop.h"
+#include "system/system_loop.h"
 
 namespace lh::fuzz {
 namespace {

@@ -7,6 +7,7 @@
 #include "directory/descriptor.h"
 #include "fuzz.h"
 #include "guard/pins_file.h"
+#include "launcher/pasted_url.h"
 #include "names/name_list.h"
 #include "roster/network_clock.h"
 #include "wire/fork.h"
@@ -128,6 +129,12 @@ void settings(Input input) {
   refuses_cleanly([&] { setting.number(1, 1000); });
   refuses_cleanly([&] { setting.size(); });
   refuses_cleanly([&] { setting.rate(); });
+  refuses_cleanly([&] {
+    const std::string url = launcher::read_pasted_url(setting.text()).text;
+    const std::size_t host = url.find("//") + 2;
+    const std::string name = url.substr(host, url.find_first_of(":/?#\\@", host) - host);
+    require(name.ends_with(".lantern"), "a pasted URL leads nowhere else");
+  });
 }
 
 Script text(std::string_view value) { return Script().raw(bytes_of(value)); }
@@ -167,7 +174,8 @@ std::vector<Part> parser_parts() {
           {name_lists, name_list_seeds},
           {files, file_seeds},
           {settings, [] {
-             return std::vector{text("1.5 GiB"), text("90s"), text("80Mbit/s")};
+             return std::vector{text("1.5 GiB"), text("90s"), text("80Mbit/s"),
+                                text("<http://a.lantern:8/>")};
            }}};
 }
 

@@ -5,10 +5,10 @@
 
 #include "control/control.h"
 #include "fuzz.h"
-#include "linux/system_loop.h"
 #include "proxy/http_proxy.h"
 #include "proxy/socks.h"
 #include "support/fake_pipe.h"
+#include "system/system_loop.h"
 #include "unit/client/support.h"
 
 namespace lh::fuzz {

@@ -5,9 +5,9 @@
 #include "circuit/hop_handshake.h"
 #include "directory/descriptor.h"
 #include "fuzz.h"
-#include "linux/system_loop.h"
 #include "relay/intro_point.h"
 #include "relay/switchboard.h"
+#include "system/system_loop.h"
 #include "wire/link.h"
 
 namespace lh::fuzz {
@@ -41,6 +41,10 @@ struct End final : Channel::Owner {
   }
   void on_cell(Channel& channel, CellBody body) override {
     if (!stalled) channel.release(1);
+    if (side.ciphers && side.read(body, kPayloadSize) &&
+        std::ranges::equal(body.first(kPayloadSize), wire::kLateSignal)) {
+      --signals_allowed;
+    }
     if (!handshake || assembler.add(body, kMostHopMessage) != wire::Assembler::Result::kWhole)
       return;
     auto finished = std::exchange(handshake, std::nullopt)->initiator.read(assembler.take());
@@ -55,6 +59,7 @@ struct End final : Channel::Owner {
   std::optional<ForkChain> chain;
   wire::Assembler assembler;
   bool stalled = false;
+  int signals_allowed = 0;
 };
 
 const Delegation& delegation() {
@@ -85,6 +90,8 @@ class Scene {
       const std::uint8_t which = input.byte();
       step(static_cast<Step>(code % kHurry % kSteps), which, input);
       if (code < kHurry) settle(loop_);
+      for (const auto& end : ends_)
+        require(end->signals_allowed >= 0 || may_forge_, "a hop says late once, and if asked");
     }
     hang_up(0);
     hang_up(1);
@@ -96,6 +103,7 @@ class Scene {
 
  private:
   void step(Step step, std::uint8_t which, Input& input) {
+    may_forge_ = may_forge_ || step == kCell || step == kContent;
     if (step == kCreate) return create(which % 2, input.piece());
     if (step == kOpen) return open(which % 2).side.channel->append_message(input.piece());
     if (step == kCell) return send_cell(link(which % 2), input.piece());
@@ -123,7 +131,7 @@ class Scene {
     };
     const auto [ours, theirs] = socket_pair();
     Link& accepted = *relay_.add_link(std::nullopt);
-    if (neighbour == 1) accepted.claimed_ = NodeId{};
+    if (neighbour == 1) accepted.claim_ = Link::Claim{NodeId{}, loop_.now()};
     accepted.start({loop_.adopt(theirs), ciphers()});
     Link& dialled = *links.add_link(NodeId{});
     dialled.start({loop_.adopt(ours), ciphers()});
@@ -140,6 +148,7 @@ class Scene {
     if (!request) return;
     End& end = open(neighbour);
     end.side.position = std::min<std::size_t>(request->position, kMostHops - 1);
+    end.signals_allowed = request->extensions.find(wire::TellIfLate::kTag) ? 1 : 0;
     end.handshake = HopHandshake::begin(keys_.current(), *request);
     end.side.channel->append_message(wire::encode<wire::Opening>(end.handshake.value().create));
   }
@@ -157,8 +166,11 @@ class Scene {
     End& end = open((chain.position() > 0) != (flaw == 4) ? 1 : 0);
     end.side.position = chain.position();
     end.side.ciphers = keys.at_origin();
+    const ByteSpan bytes = input.piece();
+    const auto request = wire::decode_padded<wire::ForkRequest>(bytes);
+    end.signals_allowed = request && request->extensions.find(wire::TellIfLate::kTag) ? 1 : 0;
     end.side.channel->append_message(wire::encode<wire::Opening>(
-        wire::CircuitFork{head, keys.seal_request(paid(input.piece(), chain.id(), flaw))}));
+        wire::CircuitFork{head, keys.seal_request(paid(bytes, chain.id(), flaw))}));
   }
 
   // A pass gets the salt in force, and on request real work, neither of which a fuzzer would find.
@@ -222,6 +234,8 @@ class Scene {
   Random random_{1};
   std::uint64_t polls_ = 0;
   int solved_ = 0;
+  // A next hop can send the signal's bytes itself, and so call itself late.
+  bool may_forge_ = false;
   std::array<Links, 2> neighbours_{Links(loop_, {}), Links(loop_, {})};
   std::deque<std::unique_ptr<End>> ends_;
   Links relay_;
@@ -269,11 +283,22 @@ Script under_a_price(Script priced) {
   return priced;
 }
 
+Script with_late_hop(Script trunk, bool in_stock) {
+  const Bytes some{0, 1, 2};
+  wire::ForkRequest asking{{}, wire::Create{0, Bytes(48), 2}};
+  asking.extensions.set(wire::TellIfLate{});
+  trunk.bytes({kFork, 0, 0, 0}).message(asking);
+  if (in_stock) trunk.bytes({kPlain, 2}).piece(some).bytes({kSay, 1}).piece(some);
+  return trunk.bytes({kTimer, 0, kTimer, 0, kTimer, 0, kPlain, 2}).piece(some);
+}
+
+Script create(Script script, std::uint8_t position, wire::HopRole role) {
+  wire::HopRequest request{position, std::move(role)};
+  request.extensions.set(wire::TellIfLate{});
+  return script.bytes({kCreate, position > 0}).message(request);
+}
+
 std::vector<Script> seeds() {
-  const auto create = [](Script script, std::uint8_t position, wire::HopRole role) {
-    return script.bytes({kCreate, position > 0})
-        .message(wire::HopRequest{position, std::move(role)});
-  };
   const auto intro = [](const wire::IntroRequest& request) {
     return wire::ToIntroPoint{wire::encode(request)};
   };
@@ -312,6 +337,8 @@ std::vector<Script> seeds() {
       seed.bytes({kFork, 0, 0, 1}).message(wire::ForkRequest{{}, next});
     }
   }
+  for (const bool in_stock : {false, true})
+    all.push_back(with_late_hop(create(start, 1, wire::KeepTrunk{}), in_stock));
   all.push_back(under_a_price(create(start, 0, wire::KeepTrunk{})));
   all.push_back(create(create(start, 2, wire::Await{}), 3, wire::Join{{}, some}));
   all.back().bytes({kContent, 0}).piece(some).bytes({9, kClose, 1});

@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <nlohmann/json.hpp>
@@ -46,6 +47,23 @@ struct Fetcher {
     }
   }
   void start() { launch<Client>(member, {.origin = {.network = cast.network, .state = kState}}); }
+  void restart(const Task& meanwhile = [] {}) {
+    start();
+    run_for(20s);
+    kill(member);
+    meanwhile();
+    start();
+    member.process->defer([this] { inside<Client>(member).on_ready = [this] { ready = true; }; });
+  }
+  Json status() {
+    const Acting acting(member.node);
+    return inside<Client>(member).status();
+  }
+  std::uint64_t dials() const {
+    std::uint64_t all = 0;
+    for (const Usage& slice : member.node.machine.meter().slices()) all += slice.connections;
+    return all;
+  }
   void begin_fetch() {
     member.process->defer([this] {
       inside<Client>(member).on_ready = [this] { ready = true; };
@@ -72,29 +90,55 @@ TEST(Fetch, CountsTheWaitForItsClientTowardsItsTime) {
   while (!client.ready && !client.fault) client.run_for(1ms);
   client.freeze_network(true);
   client.cast.fabric.run_until(client.cast.zero + 25s + 100ms);
-  EXPECT_EQ(client.fault, Fault::kNoQuorum);
+  EXPECT_TRUE(client.fault == Fault::kTimeout || client.fault == Fault::kNoQuorum);
+  // A known issue: it blames the directories for its own dead line.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(client.fault, Fault::kTimeout), "kTimeout");
 }
 
 TEST(RestartedClient, IsReadyAtOnceAndDialsNobodyUntilItsRestEnds) {
   Fetcher client(80);
-  client.start();
-  client.run_for(20s);
-  kill(client.member);
-  client.start();
-  client.member.process->defer(
-      [&] { inside<Client>(client.member).on_ready = [&] { client.ready = true; }; });
+  client.restart();
   client.run_for(1s);
-  const auto status = [&] {
-    const Acting acting(client.member.node);
-    return inside<Client>(client.member).status();
-  };
   EXPECT_TRUE(client.ready);
-  EXPECT_TRUE(status().contains("resting"));
-  EXPECT_EQ(status()["circuits"], 0);
+  EXPECT_TRUE(client.status().contains("resting"));
+  EXPECT_EQ(client.status()["circuits"], 0);
   client.run_for(2min);
-  EXPECT_FALSE(status().contains("resting"));
-  EXPECT_TRUE(status()["healthy"]);
-  EXPECT_EQ(status()["stems"]["started"], 0);
+  EXPECT_FALSE(client.status().contains("resting"));
+  EXPECT_TRUE(client.status()["healthy"]);
+  EXPECT_EQ(client.status()["stems"]["started"], 0);
+}
+
+TEST(RestartedClient, IsNotReadyWhileItsMachineIsOffline) {
+  Fetcher client(80);
+  client.restart([&] {
+    client.member.node.has_routes = false;
+    client.member.node.machine.cut();
+  });
+  client.run_for(5s);
+  EXPECT_FALSE(client.ready);
+  EXPECT_FALSE(client.status()["healthy"]);
+}
+
+TEST(RestartedClient, StaysHealthyAsItsRestEnds) {
+  Fetcher client(80);
+  client.restart();
+  for (Duration passed{}; passed < 1min; passed += 100ms) {
+    client.run_for(100ms);
+    ASSERT_TRUE(client.status()["healthy"]) << in_seconds(passed);
+  }
+  EXPECT_FALSE(client.status().contains("resting"));
+}
+
+TEST(RestartedClient, ThatIsSuspendedDuringItsRestDialsOnlyItsFirstGuards) {
+  Fetcher client(80);
+  client.restart();
+  client.run_for(100ms);
+  client.member.process->freeze(true);
+  client.run_for(80s);
+  const std::uint64_t before = client.dials();
+  client.member.process->freeze(false);
+  client.run_for(10s);
+  EXPECT_EQ(client.dials() - before, 2U);
 }
 
 TEST(Fetch, EndsTheRestOfAClientThatRestartedInACrowd) {

@@ -27,9 +27,11 @@ class GuardsInUse : public testing::Test {
  protected:
   ~GuardsInUse() override { stop(); }
 
-  void start(std::uint64_t seed) {
+  void start(std::uint64_t seed, const std::optional<Line>& first_guards = std::nullopt) {
     stop();
     director_.emplace(cast_.emplace(scenario_, seed), false);
+    cast_->fabric.run_until(cast_->ramp_end);
+    if (first_guards) guard(0).node.machine.set_line(*first_guards);
     cast_->fabric.run_until(cast_->zero);
     log_.clear();
     host().on_log = [this](log::Level /*level*/, std::string_view line) {
@@ -110,6 +112,22 @@ TEST_F(GuardsInUse, VisitorsWhoFillTheGuardsLineDoNotMoveIt) {
     start(seed);
     guard(0).node.machine.set_line({.up_mbit = 8});
     finish();
+    EXPECT_THAT(log_, testing::IsEmpty()) << seed;
+  }
+}
+
+// The guard carries a fiftieth of its weight, and the second has room.
+TEST_F(GuardsInUse, VisitorsWhoFillAnOverratedGuardByDegreesDoNotMoveIt) {
+  scenario_.duration = 100s;
+  scenario_.traffic[0].rate = 1;
+  scenario_.traffic[0].sizes = {20'000};
+  scenario_.traffic[0].until = scenario_.duration;
+  for (Traffic more = scenario_.traffic[0]; (more.at += 10s) < scenario_.duration;)
+    scenario_.traffic.push_back(more);
+  for (std::uint64_t seed = 1; seed <= setting("LH_SCHEDULES", 2); ++seed) {
+    start(seed, Line{.up_mbit = 2});
+    const Json p99 = finish()["p99_s"];
+    EXPECT_TRUE(p99.is_null() || p99 > 2) << "the guard was never full";
     EXPECT_THAT(log_, testing::IsEmpty()) << seed;
   }
 }

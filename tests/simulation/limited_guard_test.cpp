@@ -30,6 +30,24 @@ TEST(LimitedGuard, ASuddenCrowdAtAQuietHostDoesNotMoveIt) {
   }
 }
 
+TEST(LimitedGuard, AClientsOwnUploadsDoNotMoveIt) {
+  for (std::uint64_t seed = 1; seed <= setting("LH_SCHEDULES", 2); ++seed) {
+    SmallNetwork network(seed);
+    const Secret& service = network.services[0];
+    const Member& guard = network.clients_guard(service);
+    limit(network, network.clients_guard(service), 150'000);
+    network.answer_size = std::nullopt;
+    for (std::uint8_t identity = 0; identity < 18; network.run_for(500ms))
+      network.hold_stream(service, identity++);
+    network.run_for(3s);
+    network.client.process->defer([&] {
+      for (Talker* talker : network.at_client.talkers) talker->say(1'000'000);
+    });
+    network.run_for(10s);
+    EXPECT_EQ(&network.clients_guard(service), &guard) << seed;
+  }
+}
+
 // It has room for about five visits a second, and is asked for eight.
 TEST(LimitedGuard, AClientThatAsksTooMuchStillUsesMostOfItsRoom) {
   int served = 0;
@@ -46,7 +64,12 @@ TEST(LimitedGuard, AClientThatAsksTooMuchStillUsesMostOfItsRoom) {
 
 // A known issue: 0.4.0 served 113 of each 180 visits.
 TEST(LimitedGuard, VisitsBesideUploadsCanGetTooLittleOfItsRoom) {
+#ifdef LH_SANITIZED
+  // All of them would take over ten minutes, and the counts need all.
+  constexpr int kSeeds = 1;
+#else
   constexpr int kSeeds = 16;
+#endif
   int served = 0;
   for (int seed = 1; seed <= kSeeds; ++seed) {
     SmallNetwork network(seed);
@@ -72,6 +95,8 @@ TEST(LimitedGuard, VisitsBesideUploadsCanGetTooLittleOfItsRoom) {
     }
     network.run_for(10s);
   }
+  ASSERT_GT(served, 0);
+  if (kSeeds == 1) return;
   EXPECT_GT(served, kSeeds * 70);
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(served, kSeeds * 112), "served");
 }

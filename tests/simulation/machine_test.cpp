@@ -68,7 +68,7 @@ struct Pair {
     return sum;
   }
 
-  Fabric fabric{{.meter_until = Fabric::kStart + kSlice}};
+  Fabric fabric{{.bbr = true, .meter_until = Fabric::kStart + kSlice}};
   Process near;
   Process far;
   std::optional<Listener> listener;
@@ -123,6 +123,16 @@ TEST(Tcp, SlowsUnderLossAsTheoryHasIt) {
   EXPECT_NEAR(in_seconds(pair.send(std::size_t{10'000} * 1448, 100s)), 10'000 / 12.2 * 0.05, 10);
   EXPECT_EQ(pair.received, pair.sent);
   EXPECT_GT(pair.usage(pair.near).repeats, 0U);
+}
+
+TEST(Tcp, WithBbrFillsALineThroughLossAndNeedsNoSlowStartAfterAPause) {
+  Pair pair({.line = {.up_mbit = 12, .loss = 0.01}, .longest_queue = 100ms});
+  pair.run_for(5s);
+  pair.dialled->tolerate_loss();
+  EXPECT_NEAR(in_seconds(pair.send(std::size_t{8000} * 1448)), 8.7, 0.6);
+  pair.run_for(5s);
+  EXPECT_LT(in_seconds(pair.send(std::size_t{40} * 1448)), 0.08);
+  EXPECT_EQ(pair.received, pair.sent);
 }
 
 TEST(Tcp, DeliversEveryByteThroughHeavyLossBothWays) {

@@ -1,6 +1,5 @@
 // Far more sessions carry a transfer than a home's uplink has cells in a second.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "small_network.h"
 #include "support/setting.h"
@@ -67,14 +66,13 @@ TEST_P(ManyTransfers, AnUploadDoesNotStarveItsSessionsDownload) {
   EXPECT_GT(network_.at_client.bytes - before, 1'000'000U);
 }
 
-// A known issue: the promise is expected to fail.
-TEST_P(ManyTransfers, ToAClientCanKeepTheirSessionsFromOpeningMore) {
+TEST_P(ManyTransfers, ToAClientLeaveTheirSessionsRoomToOpenMore) {
   open_streams(10, network_.client);
   send(network_.host, network_.at_host, 10'000'000, 20s);
   for (std::uint8_t identity = 0; identity < 10; ++identity)
     network_.hold_stream(service_, identity);
-  network_.run_for(40s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(network_.at_client.open, 20), "open");
+  network_.run_for(10s);
+  EXPECT_EQ(network_.at_client.open, 20);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ManyTransfers,

@@ -1,5 +1,5 @@
 // The far side chooses an origin's load. Whatever that fills, the origin must neither move its work
-// to another guard nor dial one. Set LH_SCHEDULES for more seeds.
+// to another guard, nor dial one, nor leave a point. Set LH_SCHEDULES for more seeds.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
@@ -16,14 +16,18 @@ struct Load {
   const char* relays;
   const char* origin;
   const char* traffic;
+  // With several, a load in one colour meets visits in the other.
+  int services = 1;
 };
 
-// It keeps what a node says of its pins, and counts its dials.
+// It keeps what a node says of its pins and points, and counts its dials.
 class Witness {
  public:
   explicit Witness(Node& node) : node_(node), dials_before_(dials()) {
     node.on_log = [this](log::Level /*level*/, std::string_view line) {
-      if (line.starts_with("a guard") || line.starts_with("a vanguard")) lines_.emplace_back(line);
+      if (line.starts_with("a guard") || line.starts_with("a vanguard") ||
+          line.starts_with("the way to an introduction point"))
+        lines_.emplace_back(line);
     };
   }
   Witness(const Witness&) = delete;
@@ -56,7 +60,7 @@ lead_in_s = 3
 machines = [
   {{ name = "authority", authorities = 1 }},
   {{ name = "relays", count = 24, relays = 24 {} }},
-  {{ name = "hosts", hosts = 1, services = 1 {} }},
+  {{ name = "hosts", hosts = 1, services = {} {} }},
   {{ name = "clients", count = {}, clients = {}, wrong_clocks = 0 {} }},
 ]
 traffic = [{{ kind = "visits", rate = {}, sizes = [1000], weights = [1] }}, {{ at_s = 5, {} }}]
@@ -64,12 +68,14 @@ traffic = [{{ kind = "visits", rate = {}, sizes = [1000], weights = [1] }}, {{ a
 
 constexpr const char* kFlood = R"(kind = "flood", from = "clients", rate = 200, count = 8)";
 constexpr const char* kDownloads = R"(kind = "downloads", count = 10)";
+constexpr const char* kDownload = R"(kind = "downloads", count = 1)";
 constexpr const char* kSmallRelays =
     ", up_mbit = 10, down_mbit = 10, queue_ms = 300, relay_mbit = 9";
 // They declare no rate, and so weigh seven times what they carry.
 constexpr const char* kOverratedRelays = ", up_mbit = 3, down_mbit = 3, queue_ms = 300";
 constexpr const char* kSlowProcessor = ", speed = 0.004";
 constexpr const char* kThinLine = ", up_mbit = 0.5, down_mbit = 0.5, queue_ms = 2000";
+constexpr const char* kThinnerLine = ", up_mbit = 0.25, down_mbit = 0.25, queue_ms = 300";
 constexpr const char* kHomeLine = ", up_mbit = 1, down_mbit = 8, queue_ms = 200";
 
 void expect_no_move(const std::string& scenario, Role role, std::uint64_t seed) {
@@ -93,7 +99,7 @@ using VisitorsLoad = testing::TestWithParam<Load>;
 TEST_P(VisitorsLoad, NeitherMovesAHostNorMakesItDial) {
   const Load& load = GetParam();
   const std::string scenario =
-      fmt::format(kScenario, load.relays, load.origin, 4, 200, "", 1, load.traffic);
+      fmt::format(kScenario, load.relays, load.services, load.origin, 4, 200, "", 1, load.traffic);
   for (std::uint64_t seed = 1; seed <= setting("LH_SCHEDULES", 2); ++seed)
     expect_no_move(scenario, Role::kHost, seed);
 }
@@ -114,7 +120,7 @@ using ServicesLoad = testing::TestWithParam<Load>;
 TEST_P(ServicesLoad, NeitherMovesAClientNorMakesItDial) {
   const Load& load = GetParam();
   const std::string scenario =
-      fmt::format(kScenario, load.relays, "", 1, 1, load.origin, 0.5, load.traffic);
+      fmt::format(kScenario, load.relays, load.services, "", 1, 1, load.origin, 0.5, load.traffic);
   for (std::uint64_t seed = 1; seed <= setting("LH_SCHEDULES", 2); ++seed)
     expect_no_move(scenario, Role::kClient, seed);
 }
@@ -124,6 +130,9 @@ INSTANTIATE_TEST_SUITE_P(Of, ServicesLoad,
                                          Load{"ItsGuard", kSmallRelays, "", kDownloads},
                                          Load{"AnOverratedGuard", kOverratedRelays, "", kDownloads},
                                          Load{"AThinLine", "", kThinLine, kDownloads},
+                                         Load{"AThinnerLine", "", kThinnerLine, kDownloads},
+                                         Load{"ALineThatTheOtherColourShares", "", kThinLine,
+                                              kDownload, 6},
                                          Load{"AHomeLine", "", kHomeLine, kDownloads}),
                          name_of);
 

@@ -117,7 +117,7 @@ struct StalledStems : SilentRelays {
       for (int i = 0; i < 7; ++i) courier->ask(seat, {}, again);
     });
     for (Duration passed{}; passed < span; passed += 1ms) {
-      client.process->defer([&] { std::ignore = origin().may_hedge(Colour::kAmber); });
+      client.process->defer([&] { std::ignore = origin().hedger(Colour::kAmber).allow(); });
       run_for(1ms);
     }
     const Acting acting(client.node);
@@ -212,6 +212,26 @@ TEST_F(OneOfACrowd, AVisitsFirstHedgeKeepsAVanguardThatHasJustAnswered) {
   EXPECT_EQ(next_vanguard(), first);
   EXPECT_NE(next_vanguard(), first);
   const Acting acting(client.node);
+  circuits.reset();
+}
+
+TEST_F(OneOfACrowd, ButNotAfterADelayThatNoHopHasCalledLate) {
+  std::optional<VisitCircuits> circuits;
+  std::unique_ptr<Circuit> first;
+  client.process->defer(
+      [&] { first = circuits.emplace(origin(), Colour::kAmber).lookup_stem({}); });
+  run_for(1s);
+  bool took_from_stock = false;
+  client.process->defer([&] {
+    first->suspect();
+    const std::size_t ready = origin().ready_stems(Colour::kAmber);
+    circuits->lookup_stem({});
+    took_from_stock = origin().ready_stems(Colour::kAmber) < ready;
+  });
+  run_for(1s);
+  EXPECT_TRUE(took_from_stock);
+  const Acting acting(client.node);
+  first.reset();
   circuits.reset();
 }
 

@@ -35,7 +35,13 @@ class Talker final : public Pipe {
     if (readable_) std::exchange(readable_, nullptr)();
   }
 
+  void crash() {
+    crashed_ = true;
+    say(0);
+  }
+
   Transfer read(MutableBytes into) override {
+    if (crashed_) return {Transfer::kFailed};
     if (left_ == 0 && stays_) return {Transfer::kWouldBlock};
     const std::size_t size = std::min(left_, into.size());
     std::ranges::fill(into.first(size), 0);
@@ -44,6 +50,7 @@ class Talker final : public Pipe {
   }
   Transfer write(ByteSpan bytes) override {
     heard_.bytes += bytes.size();
+    if (on_heard) on_heard(bytes.size());
     return {Transfer::kDone, bytes.size()};
   }
   void when_readable(Task task) override { readable_ = std::move(task); }
@@ -52,9 +59,12 @@ class Talker final : public Pipe {
   void shut_down_writing() override {}
   void finish() override {}
 
+  std::function<void(std::size_t)> on_heard;
+
  private:
   std::size_t left_;
   const bool stays_;
+  bool crashed_ = false;
   Heard& heard_;
   Task readable_;
 };

@@ -11,9 +11,11 @@ class Ordinary final : public Caller {
     client_.on_ready = [this] { on_ready(); };
   }
   std::unique_ptr<Call> connect(const Destination& to) override { return client_.connect(to); }
+  GuardsUsed& guards() override { return guards_; }
 
  private:
   Client client_;
+  GuardsUsed guards_{client_.origin()};
 };
 
 class Revisitor final : public Caller {
@@ -32,6 +34,7 @@ class Revisitor final : public Caller {
   std::unique_ptr<Call> connect(const Destination& to) override {
     return tables_.emplace_back(visits_).connect(to);
   }
+  GuardsUsed& guards() override { return guards_; }
 
  private:
   void sweep() {
@@ -40,6 +43,7 @@ class Revisitor final : public Caller {
   }
 
   Origin origin_;
+  GuardsUsed guards_{origin_};
   Visits visits_;
   // One for each call, so that none finds another's session.
   std::list<Calls> tables_;

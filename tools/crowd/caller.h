@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/client.h"
+#include "troubles.h"
 
 namespace lh::crowd {
 
@@ -15,6 +16,7 @@ class Caller {
 
   virtual ~Caller() = default;
   virtual std::unique_ptr<Call> connect(const Destination& destination) = 0;
+  virtual GuardsUsed& guards() = 0;
 
   Callback<> on_ready;
 };

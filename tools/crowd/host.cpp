@@ -9,6 +9,7 @@
 #include "daemon/serve_control.h"
 #include "plan.h"
 #include "tally.h"
+#include "troubles.h"
 
 namespace lh::crowd {
 namespace {
@@ -73,7 +74,10 @@ class Landlord {
     std::size_t sessions = 0;
     for (const Service* service : started_) sessions += service->sessions();
     const std::uint64_t before = std::exchange(published_, host_.descriptors_published());
+    const Json guards = guards_.all();
+    guards_.mark();
     return {{"services", started_.size()},
+            {"guards", guards},
             {"reachable", std::ranges::count_if(started_, reachable)},
             {"last_reachable_s", in_seconds(last_reachable_ - began_)},
             {"published", published_ - before},
@@ -88,6 +92,7 @@ class Landlord {
   const Time began_ = loop_.now();
   Site backend_;
   Host host_;
+  GuardsUsed guards_{host_.origin()};
   HostControl control_;
   std::vector<Service*> started_;
   Time last_reachable_ = began_;

@@ -5,7 +5,7 @@
 #include "authority/authority.h"
 #include "base/error.h"
 #include "crypto/key_file.h"
-#include "linux/system_loop.h"
+#include "system/system_loop.h"
 #include "wire/codec.h"
 
 namespace lh::crowd {

@@ -2,8 +2,8 @@
 
 #include "cli/command.h"
 #include "crypto/signing.h"
-#include "linux/system_loop.h"
 #include "roster/network_file.h"
+#include "system/system_loop.h"
 
 // What every process of a run can work out alone, so that machines need exchange nothing.
 namespace lh::crowd {

@@ -4,10 +4,10 @@
 #include "base/owned.h"
 #include "caller.h"
 #include "daemon/daemon.h"
-#include "linux/system_loop.h"
 #include "orders.h"
 #include "plan.h"
 #include "reader.h"
+#include "system/system_loop.h"
 #include "tally.h"
 
 namespace lh::crowd {
@@ -27,8 +27,16 @@ class Crowd {
  private:
   // One stream, and the page that it is waiting for.
   struct Errand {
-    Errand(Loop& loop, std::unique_ptr<Call> call, std::uint32_t host, Traffic& entry)
-        : reader(loop, std::move(call), host), traffic(entry), pause(loop) {}
+    Errand(Loop& loop, Caller& from, const Visitor& visitor, std::uint32_t to, Traffic& entry)
+        : caller(from),
+          host(to),
+          hosts_colour(colour_of(visitor.service)),
+          reader(loop, from.connect({visitor, kPort}), to),
+          traffic(entry),
+          pause(loop) {}
+    Caller& caller;
+    std::uint32_t host;
+    Colour hosts_colour;
     Reader reader;
     Traffic& traffic;
     std::string labels;
@@ -50,6 +58,7 @@ class Crowd {
   Errand& open(Traffic& traffic);
   void ask(Errand& errand, Time due);
   const Tally::Key& key_now(Errand& errand);
+  void note_trouble(const Errand& errand, std::string_view outcome);
   void visit(Traffic& traffic, Time due);
   void stream(Traffic& traffic);
   void stall(Traffic& traffic);
@@ -64,6 +73,7 @@ class Crowd {
   std::vector<std::unique_ptr<Caller>> clients_;
   std::size_t ready_ = 0;
   Tally tally_;
+  Troubles troubles_;
   Owned<Errand> errands_;
   Timer ramp_{loop_};
   Timer done_{loop_};
@@ -83,7 +93,10 @@ Crowd::Crowd(SystemLoop& loop, const Arguments& arguments, const NetworkFile& ne
                                          .pass_solvers = std::make_shared<Workers>(loop, 1)},
                .budget = std::make_shared<SessionBudget>()},
       slices_(loop, arguments, [this] {
-        return Json{{"clients", clients_.size()}, {"ready", ready_}, {"counts", tally_.take()}};
+        return Json{{"clients", clients_.size()},
+                    {"ready", ready_},
+                    {"counts", tally_.take()},
+                    {"troubles", troubles_.take()}};
       }) {
   options_.origin.restarted = elapsed() > 0s;
   add_client();
@@ -157,8 +170,9 @@ Crowd::Errand& Crowd::open(Traffic& traffic) {
                                   : keys_.address(target.service)};
   if (chance(traffic.cold)) random_.fill(visitor.identity.bytes);
   const std::size_t client = random_.below(clients_.size());
-  Errand& errand = errands_.add(std::make_unique<Errand>(
-      loop_, clients_[client]->connect({visitor, kPort}), target.host, traffic));
+  clients_[client]->guards().mark();
+  Errand& errand = errands_.add(
+      std::make_unique<Errand>(loop_, *clients_[client], visitor, target.host, traffic));
 
   errand.labels = traffic.name;
   if (traffic.kind == Traffic::kVisits) {
@@ -192,6 +206,12 @@ const Tally::Key& Crowd::key_now(Errand& errand) {
   return errand.key;
 }
 
+void Crowd::note_trouble(const Errand& errand, std::string_view outcome) {
+  if (errand.traffic.kind != Traffic::kVisits || elapsed() >= errand.apart) return;
+  troubles_.add({errand.key.slice, std::string(outcome), errand.host, errand.hosts_colour,
+                 errand.caller.guards().first(other(errand.hosts_colour))});
+}
+
 void Crowd::visit(Traffic& traffic, Time due) {
   Errand& errand = open(traffic);
   ask(errand, due);
@@ -202,8 +222,11 @@ void Crowd::visit(Traffic& traffic, Time due) {
     const Duration whole = loop_.now() - errand.due;
     if (outcome == (dead ? describe(Fault::kNotFound).name : "")) {
       tally_.succeed(key_now(errand), dead ? whole : errand.first_byte - errand.due, whole);
+      if (errand.first_byte - errand.due > Troubles::kSlow) note_trouble(errand, "slow");
     } else {
-      tally_.fail(key_now(errand), outcome.empty() ? "wrong_bytes" : outcome);
+      if (outcome.empty()) outcome = "wrong_bytes";
+      tally_.fail(key_now(errand), outcome);
+      note_trouble(errand, outcome);
     }
     errands_.remove(errand);
   };

@@ -11,6 +11,10 @@ namespace lh::flood {
 namespace {
 
 constexpr Duration kReadyWithin = 30s;
+// Hundreds of them can hold each other up for good.
+constexpr Duration kAwaitAllClients = 10s;
+// Then it takes another, in case that one has ended.
+constexpr std::uint64_t kUsesOfTrunk = 200;
 constexpr Duration kTick = 4ms;
 constexpr Duration kLookupGap = 2s;
 // Past the ledger's limit, so that a late reply shows as late.
@@ -44,30 +48,36 @@ bool is_test_network(const NetworkFile& network) {
 Flood::Flood(Loop& loop, Options options)
     : loop_(loop),
       options_(std::move(options)),
-      ready_by_(loop.now() + kReadyWithin),
+      made_(loop.now()),
       solvers_(loop, options_.solvers) {
   while (origins_.size() < options_.clients) {
     origins_.emplace_back(loop, Origin::Options{.network = options_.network});
   }
-  visits_.emplace(origins_.front(), solvers_, budget_, Path());
   await_ready();
 }
 
 void Flood::await_ready() {
   std::optional<std::string> trouble;
-  for (const Origin& origin : origins_) trouble = trouble ? trouble : origin.trouble();
-  if (!trouble && !lookup_) look_up();
-  if (!trouble && !targets_.empty()) {
+  for (Origin& origin : origins_) {
+    const auto own = origin.trouble();
+    trouble = trouble ? trouble : own;
+    if (!own && !visits_) visits_.emplace(origin, solvers_, budget_, Path());
+  }
+  const bool may_begin = !trouble || (visits_ && loop_.now() > made_ + kAwaitAllClients);
+  if (may_begin && !lookup_) look_up();
+  if (may_begin && !targets_.empty()) {
     log::info("flooding");
     began_ = loop_.now();
     return tick();
   }
-  if (loop_.now() > ready_by_) throw Error(trouble.value_or("no public service has that address"));
+  if (loop_.now() > made_ + kReadyWithin)
+    throw Error(trouble.value_or("no public service has that address"));
   tick_.start(20ms, [this] { await_ready(); });
 }
 
 void Flood::look_up() {
-  if (any_public(origins_.front().roster()->relays())) {
+  const auto is_public = [](Origin& origin) { return any_public(origin.roster()->relays()); };
+  if (std::ranges::any_of(origins_, is_public)) {
     throw Error("a relay has a public address, so this is not a test network");
   }
   lookup_ = visits_->look_up({.service = options_.service, .floor = descriptor_});
@@ -128,13 +138,25 @@ void Flood::fire() {
 void Flood::introduce(Shot& shot) {
   auto origin = origins_.begin();
   std::advance(origin, origin->random().below(origins_.size()));
+  shot.origin = &*origin;
+  std::shared_ptr<VisitCircuits> circuits;
+  if (options_.keeps_trunks) {
+    auto& kept = kept_[shot.origin];
+    if (!kept || origin->random().below(kUsesOfTrunk) == 0)
+      kept = std::make_shared<VisitCircuits>(*origin, colour());
+    kept->set_trunk_works(true);
+    circuits = kept;
+  }
   shot.introducer = std::make_unique<Introducer>(*origin, solvers_,
                                                  Introducer::Request{.service = options_.service,
                                                                      .point = shot.target->point,
                                                                      .port = options_.port,
+                                                                     .circuits = circuits,
                                                                      .rendezvous_first = true});
   Introducer& introducer = *shot.introducer;
   introducer.on_waiting = [this, &shot](bool /*crowded*/) {
+    // Or one that waited at its own guard would pass for one that its point left unanswered.
+    if (!shot.reached_point && shot.sent) await_reply(shot);
     shot.reached_point = loop_.now();
     shot.target->failures = 0;
   };
@@ -153,11 +175,22 @@ void Flood::introduce(Shot& shot) {
   };
 }
 
+void Flood::await_reply(Shot& shot) {
+  shot.limit.start(kGiveUpAfter, [this, &shot] { finish(shot, Outcome::kSilent); });
+}
+
+// A visitor would have been told `overloaded`.
+bool Flood::was_refused_by_guard(const Shot& shot, Outcome outcome) const {
+  const bool lost = outcome == Outcome::kPointUnreached || outcome == Outcome::kRendezvousLost;
+  return lost && !shot.reached_point && shot.origin->strained(colour());
+}
+
 void Flood::fail(Shot& shot, Setback setback) {
   if (setback == Setback::kRendezvous) return repeat_or_finish(shot, Outcome::kRendezvousLost);
   if (++shot.target->failures >= kFailuresBeforeRest)
     shot.target->resting_until = loop_.now() + kRest;
-  if (setback == Setback::kSilent) return repeat_or_finish(shot, Outcome::kUnheard);
+  if (setback == Setback::kSilent || setback == Setback::kSlow)
+    return repeat_or_finish(shot, Outcome::kUnheard);
   if (setback != Setback::kUnreachable) return repeat_or_finish(shot, Outcome::kGone);
   repeat_or_finish(shot, shot.reached_point ? Outcome::kPointLost : Outcome::kPointUnreached);
 }
@@ -169,12 +202,13 @@ void Flood::repeat_or_finish(Shot& shot, Outcome outcome) {
   }
   if (shot.reached_point) ledger_.time_from_point(outcome, loop_.now() - *shot.reached_point);
   ledger_.repeat(outcome, to_hex(shot.target->point.relay.bytes));
+  if (was_refused_by_guard(shot, outcome)) ledger_.count_refused_repeat();
   shot.effort = 0;
   shot.reached_point.reset();
   shot.limit.start(doubled(kRepeatPause, shot.repeats++, kRest), [this, &shot] {
     shot.target = next_target();
     introduce(shot);
-    shot.limit.start(kGiveUpAfter, [this, &shot] { finish(shot, Outcome::kSilent); });
+    await_reply(shot);
   });
 }
 
@@ -183,7 +217,7 @@ void Flood::leave(Shot& shot) {
   shot.sent = loop_.now();
   shot.repeats = 0;
   shot.reached_point.reset();
-  shot.limit.start(kGiveUpAfter, [this, &shot] { finish(shot, Outcome::kSilent); });
+  await_reply(shot);
   ledger_.open(shot.effort);
 }
 
@@ -194,6 +228,9 @@ void Flood::stop_preparing(Shot& shot) {
 void Flood::settle(Shot& shot, Outcome outcome) {
   shot.limit.stop();
   if (shot.reached_point) ledger_.time_from_point(outcome, loop_.now() - *shot.reached_point);
+  if (was_refused_by_guard(shot, outcome)) ledger_.count_refused_by_guard();
+  if (outcome == Outcome::kSilent && !shot.reached_point && !shot.introducer->has_left())
+    ledger_.count_unsent();
   ledger_.close(outcome, shot.effort > 0, loop_.now() - *std::exchange(shot.sent, std::nullopt));
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <map>
 
 #include "base/owned.h"
 #include "client/introducer.h"
@@ -34,6 +35,8 @@ class Flood {
     std::size_t clients = 1;
     // Threads that solve puzzles. Whatever they cannot pay for goes unpaid.
     std::size_t solvers = 0;
+    // Each client forks all its circuits from one trunk, as a host does.
+    bool keeps_trunks = false;
   };
 
   // The loop throws Error if the service cannot be found, or a relay has a public address.
@@ -59,6 +62,7 @@ class Flood {
     Shot(Scheduler& scheduler, std::shared_ptr<Target> aim)
         : target(std::move(aim)), limit(scheduler) {}
     std::shared_ptr<Target> target;
+    Origin* origin = nullptr;
     std::unique_ptr<Introducer> introducer;
     puzzle::Effort effort = 0;
     // Set while it is owed an outcome.
@@ -70,6 +74,7 @@ class Flood {
     Timer limit;
   };
 
+  Colour colour() const { return other(colour_of(options_.service)); }
   void await_ready();
   void look_up();
   void aim(const Fetched& descriptor);
@@ -77,6 +82,8 @@ class Flood {
   void fire();
   std::shared_ptr<Target> next_target();
   void introduce(Shot& shot);
+  void await_reply(Shot& shot);
+  bool was_refused_by_guard(const Shot& shot, Outcome outcome) const;
   void fail(Shot& shot, Setback setback);
   void repeat_or_finish(Shot& shot, Outcome outcome);
   void leave(Shot& shot);
@@ -86,7 +93,7 @@ class Flood {
 
   Loop& loop_;
   const Options options_;
-  const Time ready_by_;
+  const Time made_;
   Workers solvers_;
   SessionBudget budget_;
   std::list<Origin> origins_;
@@ -94,6 +101,7 @@ class Flood {
   std::unique_ptr<Lookup> lookup_;
   std::optional<Fetched> descriptor_;
   std::vector<std::shared_ptr<Target>> targets_;
+  std::map<Origin*, std::shared_ptr<VisitCircuits>> kept_;
   Owned<Shot> shots_;
   Ledger ledger_;
   std::optional<Time> began_;

@@ -40,6 +40,11 @@ class Ledger {
   void repeat(Outcome outcome, const std::string& point);
   // The wait counts from the first try.
   void close(Outcome outcome, bool paid, Duration wait);
+  // A silent one, whose circuits were never built.
+  void count_unsent() { ++unsent_; }
+  // A lost one, or a repeat, that no point held, behind a guard that was refusing or late.
+  void count_refused_by_guard() { ++refused_by_guards_; }
+  void count_refused_repeat() { ++refused_repeats_; }
   // A reply to an introduction that already had its outcome.
   void count_surplus() { ++surplus_; }
   // A try has ended, that long after the point said that it held it.
@@ -57,6 +62,9 @@ class Ledger {
   std::uint64_t sent_ = 0;
   std::uint64_t surplus_ = 0;
   std::uint64_t silent_at_point_ = 0;
+  std::uint64_t unsent_ = 0;
+  std::uint64_t refused_by_guards_ = 0;
+  std::uint64_t refused_repeats_ = 0;
   std::uint64_t paid_ = 0;
   std::uint64_t paid_served_ = 0;
   unsigned highest_effort_ = 0;

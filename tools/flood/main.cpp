@@ -3,8 +3,8 @@
 #include "cli/command.h"
 #include "daemon/visiting.h"
 #include "flood.h"
-#include "linux/system_loop.h"
 #include "proxy/dialect.h"
+#include "system/system_loop.h"
 
 namespace lh::flood {
 namespace {

@@ -6,7 +6,7 @@
 
 #include "cli/command.h"
 #include "link/links.h"
-#include "linux/system_loop.h"
+#include "system/system_loop.h"
 
 namespace lh::bench {
 

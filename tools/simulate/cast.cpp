@@ -19,6 +19,7 @@ Fabric::Options fabric_options(const Scenario& scenario, std::uint64_t seed) {
   const Time zero = Fabric::kStart + scenario.warm_up;
   return {.seed = seed,
           .mtu = scenario.mtu,
+          .bbr = scenario.bbr,
           .round_trips = scenario.round_trips,
           .wall_at_start = std::chrono::floor<WallTime::duration>(rollover - scenario.rollover -
                                                                   scenario.warm_up),
@@ -44,7 +45,9 @@ Cast::Cast(Scenario given, std::uint64_t seed)
     if (traffic.kind != Traffic::Kind::kFlood) continue;
     const Member& beside = *std::ranges::find_if(
         members, [&](const Member& member) { return share(member, traffic) > 0; });
-    add(beside.node.machine, beside.group, Role::kClient).flood = place;
+    Member& flooder = add(beside.node.machine, beside.group, Role::kClient);
+    flooder.flood = place;
+    flooder.node.subnets = static_cast<std::uint32_t>(traffic.subnets);
   }
   found_network();
   share_rosters();

@@ -88,7 +88,7 @@ class Reading {
     made.rollover = span(file, "rollover_s", 1s).value_or(made.period / 2);
     made.settling = span(file, "settling_s", 1s);
     made.mtu = count(file, "mtu", 576, 1500, 65535);
-    choice(file, "congestion", {"cubic"});
+    made.bbr = choice(file, "congestion", {"cubic", "bbr"}).value_or(0) == 1;
     made.hello_in_lookup = choice(file, "hellos", {"separate", "in-lookup"}).value_or(0) == 1;
     for (const TomlTable& table : file.tables("machines")) add_machines(table);
     const std::size_t authorities = total({}, &MachineGroup::authorities);
@@ -214,8 +214,12 @@ class Reading {
     const std::vector<std::string_view> kinds{"visits",    "dead",  "chats",
                                               "downloads", "flood", "fetches"};
     const std::vector<std::vector<std::string_view>> own_keys{
-        {"rate", "sizes", "weights"},  {"rate"},          {"count"},
-        {"count", "sizes", "weights"}, {"rate", "count"}, {"rate", "count"}};
+        {"rate", "sizes", "weights"},
+        {"rate"},
+        {"count"},
+        {"count", "sizes", "weights"},
+        {"rate", "count", "subnets", "keeps_trunks"},
+        {"rate", "count"}};
     const std::size_t place = required(table, "kind", choice(table, "kind", kinds));
     std::vector<std::string_view> keys = own_keys[place];
     keys.insert(keys.end(), {"kind", "name", "at_s", "until_s", "from", "to"});
@@ -227,6 +231,8 @@ class Reading {
         Traffic{.kind = kind,
                 .name = table.text("name").value_or(std::string(kinds[place])),
                 .count = count(table, "count", 1, kind == Kind::kFetches ? 3 : 1),
+                .subnets = count(table, "subnets", 1, 0),
+                .keeps_trunks = table.flag("keeps_trunks").value_or(false),
                 .sizes = numbers(table, "sizes", 1, 4e9),
                 .weights = numbers(table, "weights", 1e-9, 1e9),
                 .at = at,

@@ -41,6 +41,8 @@ struct Traffic {
   std::string name;
   double rate = 0;
   std::size_t count = 0;
+  std::size_t subnets = 0;
+  bool keeps_trunks = false;
   std::vector<double> sizes;
   std::vector<double> weights;
   Duration at{};
@@ -111,6 +113,7 @@ struct Scenario {
   Duration rollover{};
   std::optional<Duration> settling;
   std::size_t mtu = 1500;
+  bool bbr = false;
   bool hello_in_lookup = false;
   // Between any two sites.
   std::vector<std::vector<Duration>> round_trips;

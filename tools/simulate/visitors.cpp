@@ -299,7 +299,8 @@ class FloodProgram final : public Program {
                                 .rate = traffic.rate,
                                 .duration = left,
                                 .pulse = left,
-                                .clients = traffic.count});
+                                .clients = traffic.count,
+                                .keeps_trunks = traffic.keeps_trunks});
       flood_->on_over = [this, &record = member.history.floods.emplace_back(FloodRecord{place})] {
         record.ledger = flood_->ledger().summary();
         start_.start(0s, [this] { flood_.reset(); });

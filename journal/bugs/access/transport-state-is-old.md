@@ -18,3 +18,5 @@ Dates could not tell that, since restoring keeps or changes them as the tool lik
 **Cost.** A second start after a crash that spoilt a file. That drops the other unsaved changes too.
 
 **Test.** `test_transports.py::test_a_file_that_a_transport_removes_stays_removed`, the two after it, and `test_bridge_keys.py::test_a_key_that_a_crash_left_spoilt_is_not_used`.
+
+**A refused start.** obfs4proxy stores its options. A model tester's start with a new one was refused for changing the line, after that had been saved, and so was every later start. Now nothing is saved from a run whose line differs.

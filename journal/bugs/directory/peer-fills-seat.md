@@ -1,4 +1,4 @@
-# A peer fills a seat that is catching up (one part fixed, one open)
+# A peer fills a seat that is catching up
 
 **Found by** a model's reading of [the rule for copying](../../reading-seats.md#copying-past-the-storage-limit).
 
@@ -8,7 +8,7 @@
 
 **Fix.** After a restart, a share is a quarter of the room that is left below twice the limit. Storing the shares would have left an honest peer that has spent its own out for good.
 
-**What is left.** The seat can still be filled to its limit. These were weighed on paper, and not built:
+**The rest.** The seat could still be filled to its limit. These were weighed on paper, and the last was [built later](../../toll.md#three-ways-round-it):
 
 | Cure | Why not |
 |---|---|
@@ -18,4 +18,4 @@
 
 With a quorum up, a peer has about two seconds, and a full seat still serves fetches and takes new revisions.
 
-**Test.** `PeerWithJunk.GetsASmallerShareAtEachRestart`, which fails without the fix. Expected to fail: `PeerWithJunk.CanFillASeatToItsLimitWithNoToll`.
+**Test.** `PeerWithJunk.GetsASmallerShareAtEachRestart`, which fails without the fix. So does `PeerWithJunk.NeitherKeepsAServiceOutNorMakesItPay`, for the rest.

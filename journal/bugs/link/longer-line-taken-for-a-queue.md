@@ -15,7 +15,7 @@ behind a proxy that confirms before it connects. Idle relays whose routes had gr
 as in [the collapse](../directory/collapse-small.md).
 
 We later [built it](longer-line-taken-for-a-queue.patch), with a window of 30 s. It passes the test with jitter, and four seeds of `collapse-small` served about as many (6,458 against 6,481).
-But it fails `Quickest.IsNotRaisedByAStandingQueue`, so a relay in a steady overload would stop seeing its queue. No rule on these samples alone can pass both tests for a good reason: they vary by 21% of the
+But it fails `MinRtt.IsNotRaisedByAStandingQueue`, so a relay in a steady overload would stop seeing its queue. No rule on these samples alone can pass both tests for a good reason: they vary by 21% of the
 rise in one, and 22% in the other. A cure needs other evidence, such as the neighbour's word on its own queue.
 
 [A second patch](longer-line-idle-node.patch), to 29aef343, uses other evidence: a node that has sent under 16 kB/s for 30 s makes no queue, so it takes that time's least for distance, whatever the jitter.
@@ -25,4 +25,4 @@ It was not kept. It leaves every busy relay and host as they are, and an idle cl
 **Cost.** A queue of under 1 s that stays within a sixth of its length for 30 s is taken for distance, until it next drains.
 A longer line whose jitter is over a sixth of the rise still counts as a queue. A relay pings one link at a time, so the more links it has, the later it learns.
 
-**Test.** `Quickest.RisesToARouteThatHasBecomeLonger` and `Quickest.IsNotRaisedByAStandingQueue`, and the expected failure `Quickest.ALongerRouteWithJitterCanPassForAQueue`. Why relays still refused has not been traced.
+**Test.** `MinRtt.RisesToARouteThatHasBecomeLonger` and `MinRtt.IsNotRaisedByAStandingQueue`, and the expected failure `MinRtt.ALongerRouteWithJitterCanPassForAQueue`. Why relays still refused has not been traced.

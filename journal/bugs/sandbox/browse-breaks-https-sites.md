@@ -17,3 +17,6 @@ Serving every site as HTTPS, with a certificate that the profile trusts, would c
 **Left.** The directive in a `<meta>` tag, scripts that name such a cookie in Chromium, and links to `https://`. The guide names them, and the first two are expected failures.
 
 **Test.** `test_browse_https_sites.py`, and `BrowserHeaders.*`.
+
+**WebSockets.** A model tester then found that Chromium sent one no `Secure` cookie, since `ws://` was not among its trusted origins, and that an alias would reach the site, since it asks inside a tunnel.
+The door now accepts Chromium's tunnels to any port but 443 at once, and reads what begins with `G` as a request. A failed TLS connection to such a port is a plain close, and no 502.

@@ -37,5 +37,3 @@ and with `TCP_NOTSENT_LOWAT` 4,096 as well, after 196 to 462 kB.
 
 **Test.** `test_published_ports.py::test_an_ended_published_servers_slow_reader_gets_all`.
 And `test_a_slow_reader_gets_all_from_a_child_of_an_ended_published_server`.
-
-**Open,** with no test. A client with `--until-unused` takes the answer and then stops, so a model tester's visitor was reset, and `run` exited 121 where it should exit 1. Untried: such a client refuses the answer.

@@ -1,7 +1,7 @@
 // What the shared library does without. The linker finds these first, and so takes neither the
 // files that they stand in for nor the libraries behind those.
 #include "base/error.h"
-#include "linux/system_loop.h"
+#include "system/system_loop.h"
 
 namespace lh {
 

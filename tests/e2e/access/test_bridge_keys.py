@@ -51,6 +51,12 @@ def test_a_bridge_restored_without_a_key_does_not_start_with_another_line(lab, b
     assert line_after_restart(bridge) == bridge.line
 
 
+def test_a_start_that_is_refused_for_its_options_changes_nothing(bridge):
+    refused = run(*bridge.command[1:], "--transport-option=iat-mode=1", status=1, timeout=60)
+    assert "arguments differ" in refused.stderr
+    assert line_after_restart(bridge) == bridge.line
+
+
 @pytest.mark.parametrize("lost", ["node.key", "transport/obfs4_state.json"])
 def test_a_bridge_restored_from_release_040_without_a_key_takes_no_other_line(lab, bridge, lost):
     keep_only_keys(bridge.state)

@@ -10,7 +10,8 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import pytest
-from harness import Host, echo, eventually, known_issue, promised, read_exactly, run
+from harness import BINARY, PATIENCE, Host, echo, eventually, known_issue, promised, read_exactly
+from harness import run
 from harness.replicas import Origin, Replicas, service_of, serving, visit
 from harness.socks import SocksError
 from harness.valves import Valve
@@ -207,6 +208,24 @@ def test_a_restart_that_fails_revokes_nobody(lab, network, site, client):
     config.write_text(good)
     run("reload", "--state", state)
     eventually(lambda: visit(client, site.address).by == "a")
+
+
+def test_a_revoke_that_waits_when_its_host_restarts_is_finished_by_the_successor(lab, site, client):
+    first = site.start("a", "--private")
+    assert first.address
+    change(first, "allow", "alice", key_of(site, client.state))
+    standby = site.start("b", "--private")
+    eventually(lambda: service_of(standby)["standing_by"])
+    eventually(lambda: len(service_of(first)["instances"]) == 2)
+    standby.pause()
+    words = "service", "revoke", "default", "alice", "--json", "--state", first.state
+    revoke = lab.enter_context(subprocess.Popen([BINARY, *words], stdout=subprocess.PIPE))
+    eventually(lambda: "clients" not in service_of(first))
+    in_place(site.replace(first, "a", "--private"))
+    standby.resume()
+    answer = json.loads(revoke.communicate(timeout=PATIENCE)[0])
+    assert answer["revoked"] == "alice" and answer.get("error") in (None, "unconfirmed")
+    assert not visit(client, site.address).by
 
 
 def test_a_reload_from_public_to_private_reads_the_revocations(lab, network, site, client):

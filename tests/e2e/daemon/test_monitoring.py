@@ -82,6 +82,23 @@ def test_an_authority_shows_the_whole_network_and_names_no_relay(lab):
     eventually(lambda: watched.total("network_arcs_without_quorum"), "quorums to be missed")
 
 
+def test_an_authority_says_which_other_it_does_not_hear(lab):
+    network = lab.network(relays=12, authorities=4)
+    own, other, *_ = network.authorities()
+    network.stop(own, other)
+    address = f"127.0.0.1:{lab.port()}"
+    words = ["authority", "--network", network.file, f"--metrics={address}"]
+    authority = lab.daemon(*words, state=own.state)
+    eventually(lambda: authority.status().get("out_of_touch") == [other.id])
+    page = urlopen(f"http://{address}/metrics").read().decode()
+    assert "\nlanternhouse_authority_out_of_touch 1\n" in page
+    said = f"it has lost touch with authority {other.id}"
+    eventually(lambda: said in authority.log.read_text())
+    network.start(other)
+    eventually(lambda: f"no longer so: {said}" in authority.log.read_text())
+    assert authority.status()["out_of_touch"] == []
+
+
 def test_prometheus_finds_data_for_every_query(lab):
     program = shutil.which("prometheus", path=f"{ROOT}/build/servers/usr/bin:{os.environ['PATH']}")
     if not program:

@@ -14,6 +14,7 @@ from pathlib import Path
 import pytest
 from harness import BINARY, PATIENCE, Host, echo, eventually, read_all, read_exactly, run
 from harness.enclosed import needs_root
+from harness.known import known_issue, promised
 from harness.replicas import Replicas, service_of, visit
 from harness.valves import Valve
 from daemon.test_failed_writes import failing
@@ -173,6 +174,25 @@ def test_one_that_cannot_open_its_control_socket_leaves_the_old_one(site, old, c
     assert new.wait() == 1 and "cannot listen on" in new.log.read_text()
     assert old.ask("reload")["reloaded"]
     eventually(lambda: visit(client, site.address).by == "old")
+
+
+@known_issue
+def test_one_that_fails_at_its_last_step_resets_no_stream(lab, site, old, client):
+    """It publishes first, so a visitor may find it."""
+    late = failing("listen", None, "error=EROFS")
+    port = f"--port=7={lab.backend(echo).target}"
+    new = site.replace(old, "new", port, "--drain=1s", prefix=late)
+    streams = []
+    while new.running():
+        streams.append(lab.enter_context(client.connect(site.address, 7, f"user{len(streams)}")))
+        time.sleep(0.01)
+    assert new.wait() == 1 and streams
+    whole = 0
+    for stream in streams:
+        with suppress(ConnectionError):
+            whole += echoes(stream)
+    with promised():
+        assert whole == len(streams)
 
 
 @pytest.mark.parametrize("end", [signal.SIGKILL, signal.SIGTERM])

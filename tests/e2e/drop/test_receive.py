@@ -39,7 +39,7 @@ def test_every_part_with_content_is_stored(client, inbox, address):
         "notes": 'name="f"; filename="notes\\"',
         "é.txt": "filename*=utf-8''%C3%A9.txt",
         "ü.pdf": "name=f[]; filename=ü.pdf",
-        "message": 'name="message"',
+        "note": 'name="note"',
         "upload": 'filename=""',
     }
     parts = [f"{head}\r\n\r\n{name}\r\n" for name, head in heads.items()]

@@ -236,11 +236,12 @@ def test_a_client_resolves_nothing_and_dials_only_the_network(lab, network, tmp_
     calls = "".join(re.findall(rf"(?m)^{client.pid} +(.*\n)", trace))
     calls = re.sub(r" <unfinished ...>\n<... \w+ resumed>", "", calls)
     asks_for_route = (
-        r"socket\(\S+ SOCK_DGRAM.* = (\d+)\nconnect\(\1, .*\n(?:getsockopt.*\n)?close\(\1\)"
+        r"socket\(\S+ SOCK_DGRAM.* = (\d+)\nconnect\(\1, .*\n"
+        r"(?:getsock(?:opt|name).*\n)?close\(\1\)"
     )
-    # And this kind reaches only the kernel, which says whose application is calling.
-    asks_for_user = re.findall(r"socket\(AF_NETLINK, SOCK_DGRAM\S* NETLINK_SOCK_DIAG\)", calls)
-    assert trace.count("SOCK_DGRAM") == len(re.findall(asks_for_route, calls) + asks_for_user)
+    # And this kind reaches only the kernel, which tells of callers' users and of new routes.
+    asks_kernel = re.findall(r"socket\(AF_NETLINK, \S+ NETLINK_(?:SOCK_DIAG|ROUTE)\)", calls)
+    assert trace.count("SOCK_DGRAM") == len(re.findall(asks_for_route, calls) + asks_kernel)
     assert not re.search(r"SOCK_RAW|/etc/(resolv.conf|hosts|nsswitch)", trace)
     assert not bait.connections
 

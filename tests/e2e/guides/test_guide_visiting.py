@@ -3,6 +3,7 @@
 import base64
 import shlex
 import shutil
+import socket
 import subprocess
 import tempfile
 import time
@@ -23,6 +24,7 @@ PAGE = """<!doctype html>
 const outside = ["http://name.example/", "https://name.example/", "http://ROUTER/",
                  "http://127.0.0.1:8099/", "http://localhost:8099/"];
 const tries = outside.map(url => fetch(url, {mode: "no-cors"}));
+if (window.WebTransport) tries.push(new WebTransport("https://ROUTER:4433/").ready);
 tries.push(new Promise(end => new WebSocket("ws://ROUTER/").onclose = end));
 const candidates = [];
 if (window.RTCPeerConnection) {
@@ -168,6 +170,28 @@ def test_the_namespace_holds_a_browser_that_lost_its_settings(world, lab):
     assert world.leaks() == before
     report_of(world, lab, browser, NO_NAMESPACES)
     assert [now > then for now, then in zip(world.leaks(), before)] == [True] * 3
+
+
+def test_an_unconfined_browser_signs_in_to_no_site_by_ntlm(world, lab):
+    """Confined, it does, so the challenge is a real one. Windows would sign in as its user."""
+    page = b"""<script>const asking = new XMLHttpRequest();
+        asking.open("GET", "/ntlm", true, "user", "password");
+        asking.onloadend = () => fetch("/report", {method: "POST", body: asking.status});
+        asking.send();</script>"""
+    pages = {"/tips": page}
+
+    def site(stream):
+        if b"/ntlm" not in stream.recv(20, socket.MSG_PEEK):
+            return Site(pages)(stream)
+        answer = b"204 In" if b"Authorization: NTLM" in stream.recv(9999) else b"401 Who"
+        head = b"WWW-Authenticate: NTLM\r\nContent-Length: 0\r\nConnection: close"
+        stream.sendall(b"HTTP/1.1 %s\r\n%s\r\n\r\n" % (answer, head))
+
+    host = lab.host(world.network, {80: lab.backend(site, unix=True)}, prefix=world.machine.prefix)
+    there = SimpleNamespace(**vars(world) | {"address": host.address, "pages": pages})
+    browser = headless(lab.folder("bin"), "chromium")
+    reports = [report_of(there, lab, browser, prefix)[0] for prefix in ((), NO_NAMESPACES)]
+    assert reports == [b"204", b"401"]
 
 
 def test_no_browser_starts_where_it_cannot_be_confined(world, lab):

@@ -118,6 +118,8 @@ def test_a_flood_that_fills_the_relays_leaves_nobody_unanswered_or_starved(tmp_p
     report = simulate(tmp_path, scenario.replace("relays = 24", "relays = 24, relay_mbit = 4"))
     ledger, honest = report["floods"]["flood"], report["groups"]["all"]
     assert ledger["served"] and not ledger["surplus"], ledger
+    assert ledger["silent_at_point"] == 0 and ledger["longest_from_point_s"] <= 9.5, ledger
+    assert honest["served"] >= 0.95 * honest["started"], honest
     with promised():
         assert ledger["silent"] == 0 and honest["served"] == honest["started"], (ledger, honest)
 
@@ -129,6 +131,7 @@ def test_a_flood_from_many_clients_starves_nobody(tmp_path):
     report = simulate(tmp_path, scenario.replace("relays = 24", "relays = 24, relay_mbit = 2"))
     ledger, honest = report["floods"]["flood"], report["groups"]["all"]
     assert honest["served"] > honest["started"] / 2 and not ledger["surplus"], (ledger, honest)
+    assert ledger["silent_at_point"] == 0 and ledger["longest_from_point_s"] <= 9.5, ledger
     with promised():
         assert ledger["silent"] == 0 and honest["served"] == honest["started"], (ledger, honest)
 

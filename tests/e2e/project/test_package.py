@@ -11,8 +11,11 @@ from contextlib import suppress
 from pathlib import Path
 
 import pytest
+from guides.test_guide_servers import THROWAWAY_SYSTEM
 from harness import BINARY, PATIENCE, ask, eventually, run
-from harness.enclosed import inside, needs_root
+from harness.chromium import Windows
+from harness.drops import start
+from harness.enclosed import as_user, inside, needs_root
 from harness.guides import Guide
 
 pytestmark = [
@@ -23,7 +26,7 @@ pytestmark = [
     # Each worker would otherwise make a package of its own.
     pytest.mark.xdist_group("package"),
 ]
-ROLES = ["relay", "authority", "host", "client", "bridge"]
+ROLES = ["relay", "authority", "host", "client", "bridge", "receive"]
 
 
 def output(*words, **options):
@@ -202,11 +205,54 @@ def test_installing_in_a_throwaway_root_makes_users_and_enables_nothing(deb, tmp
     for role in ROLES:
         state = (tmp_path / "var/lib/lanternhouse" / role).stat()
         assert (state.st_uid, state.st_mode & 0o777) == (int(users[f"lanternhouse-{role}"]), 0o700)
-    assert not (tmp_path / "etc/systemd").exists()
+    assert not (tmp_path / "etc/systemd").exists() and not any(tmp_path.glob("etc/**/*.toml"))
     key = tmp_path / "var/lib/lanternhouse/host/key"
     key.touch()
     output(*dpkg, "--purge", "lanternhouse")
     assert key.exists() and not (tmp_path / "usr/bin/lanternhouse").exists()
+
+
+@needs_root
+def test_a_source_with_only_a_networks_package_leaves_a_tip(lab, network, tmp_path):
+    """As a new user of a throwaway system, by the desktop entry and keyboard, with no script."""
+    config = BINARY.parent / "CPackConfig.cmake"
+    built_in = ["-D", f"CPACK_NETWORK={network.file}"]
+    from_build_folder("cpack", "--config", config, "-B", tmp_path, *built_in)
+    (deb,) = tmp_path.glob("*.deb")
+    inbox, windows = lab.folder("inbox"), Windows(lab)
+    _, address = start(lab, network, inbox, "receive", inbox)
+    leak = Path(shutil.copy(__file__, windows.folder))
+    top = lab.folder("top")
+    script = f"mount -t tmpfs tmpfs {top}" + THROWAWAY_SYSTEM.format(top=top).split("echo;")[0]
+    script += f"""rm -rf /usr/bin/firefox* /var/lib/man-db/auto-update /etc/lanternhouse
+        dpkg --force-unsafe-io --no-triggers --install {deb}
+        useradd --uid 4321 --create-home --home-dir /var/source source; cd /var/source
+        {" ".join(as_user(4321))} env -i HOME=$PWD PATH={windows.folder}:/usr/bin \\
+          $(sed -n s/^Exec=//p /usr/share/applications/lanternhouse.desktop)
+        exit"""
+    system = ["unshare", "--mount", "--uts", "--pid", "--kill-child", "--mount-proc"]
+    lab.callback(lab.enter_context(subprocess.Popen([*system, "sh", "-ec", script])).kill)
+
+    page = windows.next()
+    page.use_small_screen()
+    eventually(lambda: "Ready." in page.text(), "the client to join")
+    assert run("network", "fingerprint", "--network", network.file).stdout.strip() in page.text()
+    assert page.fits_the_screen() and "not confined" not in page.text()
+    page.await_focus("address")
+    page.type(f"<http://{address[:40]}\n  {address[40:]}/>.")
+    page.press("Enter")
+
+    drop = windows.next()
+    drop.await_focus("message")
+    assert drop.evaluate("isSecureContext")["value"]
+    drop.type("Look at this.")
+    drop.choose_files("input", [leak])
+    drop.press("Tab", "Tab", "Enter")
+    eventually(lambda: drop.text().startswith("Received"), "the receipt")
+    assert [file.read_text() for file in sorted(inbox.iterdir())] == [
+        "Look at this.\n",
+        leak.read_text(),
+    ]
 
 
 def test_the_manual_and_completion_cover_every_command_and_flag(unpacked):

@@ -14,6 +14,7 @@ from harness.scenarios import RIG, needs_namespaces, play, report_of, rig
 from rig.checks.timeline import Timeline
 from rig.fabric import Fabric
 from rig.plan import Plan, local_addresses
+from rig.report.blame import Blame
 from rig.report.goals import check_goals, judge_goal
 from rig.report.steadiness import recovery
 from rig.report.waits import Outcomes, Requests
@@ -87,6 +88,32 @@ def test_what_failed_or_never_ended_waits_for_ever():
     outcomes = Outcomes([first, Counter({"first:1100000": 48, "timeout": 1})])
     assert (outcomes.wait(50), outcomes.wait(98), outcomes.wait(99)) == (0.9, 1.1, math.inf)
     assert outcomes.served == 98 and outcomes.failures == {"timeout": 1, "unfinished": 1}
+
+
+def test_a_failure_is_laid_at_its_host_its_guards_and_their_machines():
+    nodes = {"client-0": 0, "host-0": 1, "host-1": 2, "relay-0": 3, "relay-1": 4}
+    endpoints = {"10.0.0.4:1": "relay-0", "10.0.0.5:1": "relay-1"}
+    run = {"origin": 0, "period": 60, "shaped": True, "nodes": nodes, "endpoints": endpoints}
+    troubles = [
+        [0, "timeout", 0, "amber", "10.0.0.4:1", 3],
+        [0, "busy", 1, "amber", "10.0.0.4:1", 2],
+        [20, "slow", 1, "amber", "", 7],
+    ]
+    guards = {"amber": ["10.0.0.5:1"], "blue": ["10.0.0.4:1"]}
+    events = [
+        {"kind": "network"} | run,
+        {"kind": "crowd", "node": "client-0", "at_s": 20, "troubles": troubles},
+        {"kind": "crowd", "node": "host-0", "at_s": 0, "guards": guards},
+        {"kind": "usage", "machine": 2, "at_s": 0, "lag_ms": 900},
+        {"kind": "usage", "machine": 2, "at_s": 20, "lag_ms": 9},
+        {"kind": "fault", "machine": 4, "node": "relay-1", "action": "throttle", "start": 0},
+    ]
+    blame = Blame(Timeline([event | {"end": 5} for event in events]), range(0, 30, 10)).describe()
+    assert blame["starved_machines"] == {"2": [0]}
+    assert blame["failed"]["cause"] == {"hosts_guard faulted": 3, "host starved": 2}
+    assert blame["failed"]["guard"] == {"relay-0 on 3": 5}
+    assert blame["failed"]["machine"] == {"0": 5, "3": 5, "1": 3, "4": 3, "2": 2}
+    assert blame["slow"]["visits"] == 7 and blame["slow"]["cause"] == {"none of these": 7}
 
 
 def requests_failing_in(*bad):
@@ -247,6 +274,9 @@ def test_separate_machines_make_one_log_and_a_cut_that_nobody_made_voids_it(lab,
         own = f"--number={number}", f"--folder={tmp_path}/{number}", f"--state={tmp_path}/s{number}"
         machines.append(lab.enter_context(subprocess.Popen([*network.prefix, *common, *own])))
         lab.callback(machines[-1].terminate)
+    done = [RIG, "done", tmp_path / "3"]
+    assert subprocess.run(done).returncode == 1
+    assert subprocess.run([*done, f"--wait={4 * PATIENCE}"]).returncode == 0
     assert [machine.wait(2 * PATIENCE) for machine in machines] == [0] * 4
     report = report_of("report", tmp_path)
     assert report["void"] == ["the fault 'cut' at 5 s did not happen"]

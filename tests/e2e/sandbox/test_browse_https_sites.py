@@ -55,6 +55,16 @@ def test_a_page_gets_its_parts_and_its_sign_in_lasts(lab, network, client, name)
     assert b"Cookie: __Host-session=1; __Secure-token=2" in part
 
 
+@pytest.mark.parametrize("name", ["chromium", "firefox-esr"])
+def test_a_websocket_carries_the_sign_in(lab, network, client, name):
+    script = b"<script>new WebSocket(`ws://${location.host}/live`)</script>"
+    head = HEAD.replace(b"Content-Security-Policy: upgrade-insecure-requests\n", b"")
+    heads = requests_of(lab, network, client, name, head + script)
+    both = heads.get(timeout=PATIENCE), heads.get(timeout=PATIENCE)
+    (live,) = (each for each in both if each[0] == b"GET /live HTTP/1.1")
+    assert b"Cookie: __Host-session=1; __Secure-token=2" in live and b"Upgrade: websocket" in live
+
+
 @known_issue
 def test_firefox_gets_the_parts_of_a_page_whose_own_tag_asks_for_upgrades(lab, network, client):
     tag = b"<meta http-equiv=Content-Security-Policy content=upgrade-insecure-requests>"
@@ -74,14 +84,15 @@ def test_chromium_keeps_a_prefixed_cookie_that_a_script_sets(lab, network, clien
 
 
 def test_https_to_a_site_without_it_opens_a_page_that_points_to_http(lab, network, client):
-    def opened(port):
+    def opened(port, typed=""):
         address = lab.host(network, {port: lab.site({"/": b"hello"})}).address
-        words = ["--state", client.state, "--browser", browser, f"https://{address}/a?b"]
+        words = ["--state", client.state, "--browser", browser, f"https://{address}{typed}/a?b"]
         run("browse", *words)
         return address, unquote(browser.with_suffix(".words").read_text().split()[-1])
 
     browser = wrapper(lab, "firefox", 'echo "$@" > "$0.words"')
-    address, page = opened(80)
-    assert page.startswith("data:text/html,") and f'href="http://{address}/a?b"' in page
+    for typed in "", ":443":
+        address, page = opened(80, typed)
+        assert page.startswith("data:text/html,") and f'href="http://{address}/a?b"' in page
     address, page = opened(443)
     assert page == f"https://{address}/a?b"

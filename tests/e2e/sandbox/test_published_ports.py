@@ -96,6 +96,23 @@ def test_a_published_server_may_answer_and_end(lab, network, tmp_path, reads, fl
         read_all(stream)
 
 
+@known_issue
+def test_a_slow_reader_gets_all_from_an_ended_server_with_no_client(lab, network, tmp_path):
+    client, port, clock = lab.client(network), lab.port(), tmp_path / "clock"
+    words = ["--publish", f"7=127.0.0.1:{port}", "--", "env", "-i", "/usr/bin/python3", "-uc"]
+    process = command(lab, client, "run", *words, ANSWER_AND_END, env=os.environ | jumping(clock))
+    process.stdout.readline()
+    stream = narrow_socket(lab)
+    eventually(lambda: stream.connect_ex(("127.0.0.1", port)) == 0, "the published port")
+    got = read_exactly(stream, 1000)
+    client.stop()
+    status_as_minutes_pass(process, clock)
+    with suppress(ConnectionResetError):
+        got += read_all(stream)
+    with promised():
+        assert len(got) == 1_000_000
+
+
 def test_a_slow_reader_gets_all_from_a_child_of_an_ended_published_server(lab, client, tmp_path):
     server = """
 import os, socket, time

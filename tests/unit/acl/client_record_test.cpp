@@ -245,6 +245,37 @@ TEST_F(ClientRecordTest, WhatRelease041StoredOpensWhole) {
   EXPECT_FALSE(record.is_revoked({{3}}));
 }
 
+// The other host had been upgraded first, and made the revocations.
+TEST_F(ClientRecordTest, AnAllowOfRelease041OutlastsItsHostsUpgrade) {
+  ClientRecord other = naming({kAlice, kBob});
+  revoke(other, kAlice);
+  revoke(other, kBob);
+  Revocations heard = other.revocations();
+  heard.merge(common_word(kAlice, heard.all().front().stamp + 1));
+
+  // The lists, `struck`, the grants, the revocations, and empty fields up to the unfinished.
+  const std::optional<ClientKeys> none;
+  const ClientKeys empty;
+  Bytes body;
+  for (const Bytes& field :
+       {wire::encode(none), wire::encode(none), wire::encode(empty), wire::encode(empty),
+        wire::encode(heard.all()), wire::encode(empty),
+        wire::encode(std::optional(KeyGeneration{})), wire::encode(std::uint32_t{0}),
+        wire::encode(Digest{}), wire::encode(empty), wire::encode(empty), wire::encode(empty)}) {
+    append(body, field);
+  }
+  Bytes stored{0xff, 0xff, 0xff, 2};
+  append(stored, body);
+  append(stored, hash("client decisions 2", {body}).bytes);
+
+  ClientRecord record = restarted(stored);
+  record.follow({kAlice, kBob}, {});
+  EXPECT_EQ(record.admitted(), ClientKeys{kAlice});
+  revoke(other, kAlice, kNow - 1h);
+  tell(record, other);
+  EXPECT_EQ(record.admitted(), ClientKeys());
+}
+
 TEST_F(ClientRecordTest, AnyDamageToItsFileIsNoticed) {
   const Bytes whole = stored_form(naming({kAlice}).decisions());
   for (std::size_t at = 0; at < whole.size(); ++at) {

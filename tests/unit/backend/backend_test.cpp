@@ -10,8 +10,8 @@
 
 #include "backend/alias.h"
 #include "backend/deaf_listener.h"
-#include "linux/system_loop.h"
 #include "support/temp_folder.h"
+#include "system/system_loop.h"
 
 namespace lh {
 namespace {

@@ -4,10 +4,10 @@
 #include <gtest/gtest.h>
 
 #include "feed/server.h"
-#include "linux/system_loop.h"
 #include "support/loopback.h"
 #include "support/temp_folder.h"
 #include "support/test_network.h"
+#include "system/system_loop.h"
 #include "wire/codec.h"
 
 namespace lh {

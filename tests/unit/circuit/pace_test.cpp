@@ -39,18 +39,19 @@ TEST(Pace, OneLateFirstHopStretchesEveryLinkOfAStepForAWhile) {
   EXPECT_EQ(pace.patience(8), calm);
 }
 
-int hedges_in_ten_seconds(bool needless) {
-  HedgeBudget budget;
-  const Time start{1h};
-  for (Time now = start; now < start + 10s; now += 10ms) {
-    if (budget.spend(now) && needless) budget.regret(now);
+TEST(Pace, TwoLateStemsInARowOrAStalledGuardShowALongQueue) {
+  ManualScheduler clock;
+  Pace pace(clock);
+  for (const Duration excess : {2000ms, 400ms, 400ms, 2000ms}) {
+    pace.note_stem(excess);
+    EXPECT_FALSE(pace.has_long_queue());
   }
-  return static_cast<int>(budget.spent());
-}
-
-TEST(HedgeBudget, ClosesWhileOverdueStepsProveOnlyLate) {
-  EXPECT_GT(hedges_in_ten_seconds(false), 120);
-  EXPECT_LT(hedges_in_ten_seconds(true), 12);
+  pace.note_stem(1s);
+  EXPECT_TRUE(pace.has_long_queue());
+  clock.advance(11s);
+  EXPECT_FALSE(pace.has_long_queue());
+  pace.note_first_hop(3s);
+  EXPECT_TRUE(pace.has_long_queue());
 }
 
 }  // namespace

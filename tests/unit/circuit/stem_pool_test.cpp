@@ -2,10 +2,10 @@
 
 #include <gtest/gtest.h>
 
-#include "linux/system_loop.h"
 #include "support/cut_off_loop.h"
 #include "support/loopback.h"
 #include "support/stepped_loop.h"
+#include "system/system_loop.h"
 
 namespace lh {
 namespace {

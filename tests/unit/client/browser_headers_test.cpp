@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "crypto/address.h"
+#include "proxy/http_proxy.h"
+
 namespace lh {
 namespace {
 
@@ -55,6 +58,23 @@ TEST(BrowserHeaders, FirefoxGetsCookiesAsTheyAre) {
   const BrowserHeaders firefox(Digest{}, "site", request("User-Agent: Mozilla/5.0 Firefox/140.0"));
   EXPECT_EQ(received(firefox, "set-cookie", "__Host-a=1"), "__Host-a=1");
   EXPECT_EQ(sent(firefox, "lantern.__Secure-b=2"), "lantern.__Secure-b=2");
+}
+
+TEST(BrowserHeaders, ATunnelThatMayHoldAWebSocketStillCarriesTls) {
+  const std::string host = format_address(IdentityKey(Secret::generate()).public_key());
+  HttpProxy proxy(std::nullopt, Digest{});
+  Bytes input =
+      copy_of(bytes_of("CONNECT " + host + ":8443 HTTP/1.1\r\nUser-Agent: Chrome/156.0\r\n\r\n"));
+  const Dialect::Step accepted = proxy.read(input);
+  EXPECT_TRUE(text_of(accepted.reply).starts_with("HTTP/1.1 200 "));
+  EXPECT_FALSE(accepted.destination || proxy.read(input).destination);
+
+  const Bytes hello{0x16, 3, 1};
+  input = hello;
+  EXPECT_EQ(proxy.read(input).destination.value().port, 8443);
+  EXPECT_EQ(proxy.early_bytes(input), hello);
+  EXPECT_TRUE(proxy.acceptance().empty() && proxy.refusal({.fault = Fault::kRefused}).empty());
+  EXPECT_EQ(proxy.common_prefix(), 0U);
 }
 
 }  // namespace

@@ -24,6 +24,10 @@ TEST(CallVerdict, WaitingEndsWithin30SecondsAndBlamesNobody) {
   }
 }
 
+TEST(CallVerdict, AWaitInAFullNetworkIsAnOverload) {
+  EXPECT_EQ(fault_of({.age = 31s, .own_path = OwnPath::kCongested}), Fault::kOverloaded);
+}
+
 TEST(CallVerdict, BusyIsTheWordOfAHostOrItsPoints) {
   EXPECT_EQ(fault_of({.event = kBusy}), Fault::kBusy);
   EXPECT_EQ(fault_of({.visit = Failure{Fault::kBusy}}), Fault::kBusy);
@@ -33,7 +37,8 @@ TEST(CallVerdict, DirectoriesAreBlamedOnlyForLookupsThatFailed) {
   EXPECT_EQ(fault_of({.awaits = kDirectories, .age = 9s, .failed_lookups = 1}), std::nullopt);
   EXPECT_EQ(fault_of({.awaits = kDirectories, .age = 9s, .failed_lookups = 2}), Fault::kNoQuorum);
   EXPECT_EQ(fault_of({.awaits = kDirectories, .age = 29s, .failed_lookups = 1}), Fault::kNoQuorum);
-  EXPECT_EQ(fault_of({.awaits = kDirectories, .age = 29s, .overloaded = true}), Fault::kOverloaded);
+  EXPECT_EQ(fault_of({.awaits = kDirectories, .age = 29s, .own_path = OwnPath::kCongested}),
+            Fault::kOverloaded);
   EXPECT_EQ(fault_of({.awaits = kHost, .age = 9s, .failed_lookups = 2}), std::nullopt);
 }
 
@@ -44,9 +49,11 @@ TEST(CallVerdict, NoErrorDisownsARequestThatHasLeft) {
   EXPECT_EQ(fault_of({.event = kResumeFailed, .visit = overloaded}), Fault::kOverloaded);
   EXPECT_EQ(fault_of({.event = kResumeFailed, .visit = overloaded, .request_sent = true}),
             std::nullopt);
-  EXPECT_EQ(
-      fault_of({.awaits = kDirectories, .age = 29s, .request_sent = true, .overloaded = true}),
-      Fault::kTimeout);
+  EXPECT_EQ(fault_of({.awaits = kDirectories,
+                      .age = 29s,
+                      .request_sent = true,
+                      .own_path = OwnPath::kCongested}),
+            Fault::kTimeout);
 }
 
 TEST(CallVerdict, ThePointsSilenceShowsNothingOfAHostThatAnswersLate) {

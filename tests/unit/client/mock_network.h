@@ -31,6 +31,9 @@ class MockNetwork {
     kWithdrawn,
     // The point takes it, and after a while says that the host is silent.
     kHeld,
+    // A late signal, and nothing more: of the middle, or of the host.
+    kLateMiddle,
+    kLateHost,
   };
 
   // With points numbered `first`, `first` + 1 and `first` + 2.
@@ -137,6 +140,7 @@ class MockNetwork {
       timer_.start(4 * kLink, [this, fate = point_ == kSeat ? *network_.ride
                                                             : network_.fate(point_, paid_)] {
         if (fate == Fate::kSilent) return;
+        if (fate == Fate::kLateMiddle) return on_late(Late::kOwnPath);
         if (fate == Fate::kBreaks) return on_failed(Setback::kUnreachable);
         if (fate == Fate::kLapsed) return miss(fate, Setback::kLapsed);
         if (fate == Fate::kUnheard) return miss(fate, Setback::kSilent);
@@ -165,6 +169,7 @@ class MockNetwork {
     }
     void finish(Fate fate) {
       if (fate == Fate::kNoRendezvous) return on_rendezvous_overdue();
+      if (fate == Fate::kLateHost) return on_late(Late::kPoint);
       if (fate == Fate::kStalls) return on_accepted();
       if (fate == Fate::kHeld) return miss(fate, Setback::kSilent);
       if (fate == Fate::kWithdrawn) return miss(fate, Setback::kWithdrawn);
@@ -183,7 +188,10 @@ class MockNetwork {
   class Port final : public VisitPort {
    public:
     explicit Port(MockNetwork& network)
-        : network_(network), hint_(network.scheduler), done_(network.scheduler) {}
+        : network_(network), hint_(network.scheduler), done_(network.scheduler) {
+      hedger_.is_held = [this] { return !network_.hedging; };
+      hedger_.pause = [this] { return patience(4); };
+    }
 
     bool ready() override { return network_.ready; }
     void await_turn(Task begin) override {
@@ -195,9 +203,10 @@ class MockNetwork {
     }
     bool has_sent_request() override { return network_.request_sent; }
     bool overloaded() override { return network_.overloaded; }
+    OwnPath own_path() override { return overloaded() ? OwnPath::kCongested : OwnPath::kSound; }
     bool strained() override { return network_.strained; }
     bool has_left(const NodeId& /*relay*/) override { return network_.relays_have_left; }
-    bool may_hedge() override { return network_.hedging; }
+    Hedger& hedger() override { return hedger_; }
     std::optional<Fetched> cached() override { return network_.cached; }
 
     std::unique_ptr<Attempt> ride() override {
@@ -224,6 +233,7 @@ class MockNetwork {
 
    private:
     MockNetwork& network_;
+    Hedger hedger_{network_.scheduler};
     Timer hint_;
     Timer done_;
   };

@@ -46,22 +46,29 @@ TEST(Verdict, Table) {
     evidence.*flag = true;
     return evidence;
   };
+  const auto congested = [](Evidence evidence) {
+    evidence.own_path = OwnPath::kCongested;
+    return evidence;
+  };
   using enum Fault;
   const std::vector<Row> rows{
       {"nothing known", {}, kTimeout, 30s},
       {"no turn", {.queued = kStart + 2s}, kOverloaded, 9500ms},
       {"no turn, after a long start", {.queued = kStart + 29s}, kOverloaded, 30s},
-      {"refused, and then silence", {.was_overloaded = true}, kOverloaded, 30s},
+      {"refused, and then silence", {.own_path = OwnPath::kCongested}, kOverloaded, 30s},
       {"refused, and then no quorum",
-       {.was_overloaded = true, .lookups = 2, .last_lookup = no_quorum},
+       {.own_path = OwnPath::kCongested, .lookups = 2, .last_lookup = no_quorum},
        kOverloaded,
        7900ms},
+      {"cut off, and so no quorum",
+       {.own_path = OwnPath::kCutOff, .lookups = 2, .last_lookup = no_quorum},
+       kTimeout,
+       7900ms},
       {"refused, and then no meeting",
-       {.was_overloaded = true, .points = Points{{}}, .rendezvous_failed = true},
+       {.own_path = OwnPath::kCongested, .points = Points{{}}, .rendezvous_failed = true},
        kOverloaded,
        30s},
-      {"refused, and then the points' word",
-       with(&Evidence::was_overloaded, seen(quorum, {lapsed})), kOffline, 0s},
+      {"refused, and then the points' word", congested(seen(quorum, {lapsed})), kOffline, 0s},
       {"refused until its attempts are spent",
        {.overloaded = true, .spent = true},
        kOverloaded,
@@ -107,6 +114,10 @@ TEST(Verdict, Table) {
 
       {"busy", seen(quorum, {busy(2s), lapsed, unreachable}), kBusy, 7500ms},
       {"busy in a full network", with(&Evidence::overloaded, seen(quorum, {busy(2s)})), kOverloaded,
+       kErrorAfter},
+      {"busy, where the network was full", congested(seen(quorum, {busy(2s)})), kOverloaded,
+       kErrorAfter},
+      {"away, where the network was full", congested(seen(quorum, {broken})), kOverloaded,
        kErrorAfter},
       {"a sibling is missed",
        seen(quorum, {busy(2s), {Setback::kSilent, kStart + 3s, Time::max(), {}, {1}}}), kBusy,

@@ -41,6 +41,33 @@ TEST_F(VisitTest, ASilentRendezvousPointIsHedgedBeforeTheGreetingIsOverdue) {
   EXPECT_EQ(took, kLookup + 2 * kAttempt);
 }
 
+TEST_F(VisitTest, AnAttemptWhoseMiddleIsCalledLateIsReplacedAtOnce) {
+  first(Fate::kLateMiddle);
+  run();
+  EXPECT_TRUE(met());
+  EXPECT_EQ(took, kLookup + kToPoint + kAttempt);
+  EXPECT_EQ(std::tuple(lookups, points_tried.size(), suspicions), std::tuple(1, 2, 0));
+}
+
+TEST_F(VisitTest, AHostThatIsCalledLateIsTriedAtOnceAtTwoOtherPoints) {
+  first(Fate::kLateHost);
+  run();
+  EXPECT_TRUE(met());
+  EXPECT_EQ(took, kLookup + 2 * kAttempt);
+  EXPECT_EQ(std::set(points_tried.begin(), points_tried.end()).size(), 3U);
+  EXPECT_EQ(std::tuple(lookups, points_tried.size(), suspicions), std::tuple(1, 3, 0));
+}
+
+TEST(LateSignal, NoneStartsAnAttemptOutsideTheBudget) {
+  for (const Fate fate : {Fate::kLateMiddle, Fate::kLateHost}) {
+    MockNetwork network;
+    network.hedging = false;
+    network.fate = [fate](int, int) { return fate; };
+    network.run(2s);
+    EXPECT_EQ(network.points_tried.size(), 1U);
+  }
+}
+
 TEST_F(VisitTest, AHelloThatRidesSavesTheIntroduction) {
   ride = Fate::kMeets;
   run();

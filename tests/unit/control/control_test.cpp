@@ -8,9 +8,9 @@
 #include "base/error.h"
 #include "control/answer.h"
 #include "control/ask.h"
-#include "linux/state_folder.h"
-#include "linux/system_loop.h"
 #include "support/temp_folder.h"
+#include "system/state_folder.h"
+#include "system/system_loop.h"
 
 namespace lh {
 namespace {

@@ -6,9 +6,9 @@
 
 #include "authority/authority.h"
 #include "feed/follower.h"
-#include "linux/system_loop.h"
 #include "support/loopback.h"
 #include "support/temp_folder.h"
+#include "system/system_loop.h"
 
 namespace lh {
 namespace {

@@ -4,9 +4,9 @@
 
 #include "authority/reception.h"
 #include "feed/enrolment.h"
-#include "linux/system_loop.h"
 #include "support/loopback.h"
 #include "support/test_network.h"
+#include "system/system_loop.h"
 #include "wire/codec.h"
 
 namespace lh {

@@ -7,6 +7,9 @@
 namespace lh {
 namespace {
 
+// For tests that fill a store by really paying.
+constexpr TollStage kCheapTolls = TollStage::kBeforeSteady;
+
 wire::DirectoryReply ask(Scene& scene, World::Node relay, const Bytes& request) {
   std::optional<Bytes> reply;
   scene.directory(relay)->handle(request, [&](Bytes bytes) { reply = std::move(bytes); });
@@ -32,6 +35,9 @@ puzzle::Solution work_for(Scene& scene, const Delegation& service, puzzle::Effor
 
 auto is(wire::Declined why) { return testing::VariantWith<wire::Declined>(why); }
 auto is_held() { return testing::VariantWith<wire::Holding>(testing::_); }
+auto is_toll(int effort) {
+  return testing::VariantWith<wire::Toll>(testing::Field(&wire::Toll::effort, effort));
+}
 auto is_shown() { return testing::VariantWith<wire::Shown>(testing::_); }
 
 TEST(Directory, KeepsTheFirstOfTheHighestRevision) {
@@ -66,7 +72,7 @@ TEST(Directory, DeclinesWhatIsNotItsBusiness) {
 
 // A known issue: the promise is expected to fail.
 TEST(Directory, JunkThatPaysItsTollCanKeepAServiceOut) {
-  Scene scene({.storage_limit = 2 * kSmallDescriptor});
+  Scene scene({.storage_limit = 2 * kSmallDescriptor, .steady = kCheapTolls});
   for (int i = 0; i < 2; ++i) {
     const Delegation junk = scene.neighbour(scene.period());
     const Bytes offer = put(scene, junk, 1, work_for(scene, junk, 9));
@@ -90,7 +96,7 @@ TEST(Directory, ASeatWhoseRingHasJustExpiredIsNotCatchingUp) {
 }
 
 TEST(Directory, WhenFullDeclinesNewServicesButNotOldOnesOrCatchingUp) {
-  Scene scene({.storage_limit = 2 * kSmallDescriptor});
+  Scene scene({.storage_limit = 2 * kSmallDescriptor, .steady = kCheapTolls});
   const auto seats = scene.seats();
   const Delegation first = scene.neighbour(scene.period());
   EXPECT_THAT(ask(scene, seats[0], put(scene, first, 1)), is_held());
@@ -109,6 +115,19 @@ TEST(Directory, WhenFullDeclinesNewServicesButNotOldOnesOrCatchingUp) {
   scene.run(kStartPause + 1s);
   EXPECT_FALSE(scene.directory(seats[0])->lagging());
   EXPECT_EQ(scene.directory(seats[0])->shelf().count(), 3U);
+}
+
+TEST(Directory, OnceSteadyHasStartedASeatTakesRightWorkAloneAndDeclinesWhenFull) {
+  Scene scene({.storage_limit = 2 * kSmallDescriptor, .steady = TollStage::kSteadyStarted});
+  const auto seat = scene.seats()[0];
+  EXPECT_THAT(ask(scene, seat, put(scene, scene.neighbour(scene.period()), 1)), is_held());
+  const Delegation second = scene.neighbour(scene.period());
+  const Delegation other = scene.neighbour(scene.period());
+  EXPECT_THAT(ask(scene, seat, put(scene, second, 1)), testing::Not(is_held()));
+  EXPECT_THAT(ask(scene, seat, put(scene, second, 1, work_for(scene, other, 13))),
+              testing::Not(is_held()));
+  EXPECT_THAT(ask(scene, seat, put(scene, second, 1, work_for(scene, second, 13))), is_held());
+  EXPECT_THAT(ask(scene, seat, put(scene, other, 1)), is(wire::Declined::kFull));
 }
 
 // The first seat has three times the limit. With no quorum, the second has time to copy it all.
@@ -155,13 +174,49 @@ TEST_F(PeerWithJunk, GetsASmallerShareAtEachRestart) {
   EXPECT_LT(used(), 2 * kLimit);
 }
 
-// A known issue: the promise is expected to fail.
-TEST_F(PeerWithJunk, CanFillASeatToItsLimitWithNoToll) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(used(), kLimit), "used");
+TEST_F(PeerWithJunk, NeitherKeepsAServiceOutNorMakesItPay) {
+  for (int restarts = 0; restarts < 2; ++restarts, restart_second()) {
+    ASSERT_GT(used(), kLimit);
+    EXPECT_FALSE(scene_.directory(seats_[1])->full());
+    EXPECT_THAT(ask(scene_, seats_[1], put(scene_, scene_.neighbour(scene_.period()), 1)),
+                is_held());
+  }
+}
+
+TEST_F(PeerWithJunk, BuysNoSpaceInALaterPeriod) {
+  scene_.fate = [](const World::Message&) { return World::Fate{}; };
+  scene_.announce(next(scene_.period()));
+  scene_.run(scene_.calendar().expiry(scene_.period()) - scene_.scheduler.wall());
+  scene_.run_signed(10s);
+  ASSERT_EQ(used(), 0U);
+  ASSERT_THAT(ask(scene_, seats_[1], put(scene_, scene_.neighbour(scene_.period()), 1)), is_held());
+  EXPECT_EQ(scene_.directory(seats_[1])->shelf().offered(), used());
+}
+
+TEST(Directory, AsksTheTollOfItsNetworksStage) {
+  for (const auto& [stage, effort] :
+       {std::pair(TollStage::kBeforeSteady, 9), std::pair(TollStage::kSteadyStarted, 13),
+        std::pair(TollStage::kSteadyRequired, 18)}) {
+    Scene scene({.storage_limit = 2 * kSmallDescriptor, .steady = stage});
+    const auto offer = [&] {
+      return ask(scene, scene.seats()[0], put(scene, scene.neighbour(scene.period()), 1));
+    };
+    EXPECT_THAT(offer(), is_held());
+    EXPECT_THAT(offer(), is_toll(effort));
+  }
+}
+
+TEST(Directory, ABurstPaysAsIfItCameOneByOne) {
+  Scene scene({.storage_limit = 160 * kSmallDescriptor});
+  Directory& seat = *scene.directory(scene.seats()[0]);
+  for (int i = 0; i < 40; ++i)
+    seat.handle(put(scene, scene.neighbour(scene.period()), 1), [](const auto&) {});
+  scene.run(1s);
+  EXPECT_EQ(seat.shelf().count(), 11U);
 }
 
 TEST(Directory, ChargesWorkForSpaceAsItFills) {
-  Scene scene({.storage_limit = 7 * kSmallDescriptor});
+  Scene scene({.storage_limit = 7 * kSmallDescriptor, .steady = kCheapTolls});
   const Delegation first = scene.neighbour(scene.period());
   const Delegation second = scene.neighbour(scene.period());
   for (const auto seat : scene.seats()) {
@@ -173,7 +228,7 @@ TEST(Directory, ChargesWorkForSpaceAsItFills) {
   for (const auto& work :
        {puzzle::Solution{}, work_for(scene, third, 7), work_for(scene, first, 8)}) {
     const auto reply = ask(scene, scene.seats()[0], put(scene, third, 1, work));
-    EXPECT_THAT(reply, testing::VariantWith<wire::Toll>(testing::Field(&wire::Toll::effort, 8)));
+    EXPECT_THAT(reply, is_toll(8));
   }
   EXPECT_THAT(ask(scene, scene.seats()[0], put(scene, first, 2)), is_held());
   scene.publish();

@@ -10,24 +10,28 @@ namespace {
 using Kind = World::Kind;
 using testing::HasSubstr;
 
-// Answers for one seat as if it were five eighths full, until it is offered work.
+// Answers for the first seats with those tolls, until it is offered work.
 class TollGate final : public Courier {
  public:
-  TollGate(Scene& scene, World::Node seat, bool& paid)
-      : scene_(scene), seat_(scene.id(seat)), paid_(paid), usual_(scene.courier(scene.service)) {}
+  TollGate(Scene& scene, const std::vector<puzzle::Effort>& tolls, bool& paid)
+      : scene_(scene), paid_(paid), usual_(scene.courier(scene.service)) {
+    for (const puzzle::Effort toll : tolls)
+      tolls_.emplace(scene.id(scene.seats()[tolls_.size()]), toll);
+  }
 
   void ask(const NodeId& directory, Bytes request, Answered done) override {
     const auto decoded = wire::decode<wire::DirectoryRequest>(request).value();
     const auto* put = std::get_if<wire::PutDescriptor>(&decoded);
     paid_ |= put != nullptr && put->work;
-    if (directory != seat_ || paid_) return usual_->ask(directory, request, std::move(done));
-    scene_.after(20ms, lifetime_.guard(
-                           [done] { done(wire::encode<wire::DirectoryReply>(wire::Toll{11})); }));
+    if (!tolls_.contains(directory) || paid_)
+      return usual_->ask(directory, request, std::move(done));
+    const wire::DirectoryReply reply = wire::Toll{tolls_.at(directory)};
+    scene_.after(20ms, lifetime_.guard([=] { done(wire::encode(reply)); }));
   }
 
  private:
   Scene& scene_;
-  const NodeId seat_;
+  std::map<NodeId, puzzle::Effort> tolls_;
   bool& paid_;
   std::unique_ptr<Courier> usual_;
   Lifetime lifetime_;
@@ -515,7 +519,9 @@ TEST(Publisher, PaysOneSeatsLargeTollOnlyIfItCannotDoWithoutThatSeat) {
       scene.kill(seats[2]);
     }
     bool paid = false;
-    const auto courier = [&] { return std::make_unique<TollGate>(scene, seats[0], paid); };
+    const auto courier = [&] {
+      return std::make_unique<TollGate>(scene, std::vector<puzzle::Effort>{11}, paid);
+    };
     PublisherPool pool(scene.scheduler, scene.random, scene.rings(scene.service), scene.gate);
     Publisher publisher(pool, {scene.identity.public_key(),
                                [&](Period period) { return scene.delegation(period); }, courier});
@@ -524,6 +530,25 @@ TEST(Publisher, PaysOneSeatsLargeTollOnlyIfItCannotDoWithoutThatSeat) {
     EXPECT_EQ(count_of(publisher.status().revision), 1U);
     EXPECT_EQ(paid, needed);
   }
+}
+
+TEST(Publisher, WorksOnTheLowestOfTheLargestTollsThatMakesAQuorumAndSaysSo) {
+  const auto worked_on = [](TollStage stage, const std::vector<puzzle::Effort>& tolls) {
+    Scene scene({.steady = stage, .only_service_arcs = true});
+    bool paid = false;
+    const auto courier = [&] { return std::make_unique<TollGate>(scene, tolls, paid); };
+    PublisherPool pool(scene.scheduler, scene.random, scene.rings(scene.service), scene.gate);
+    Publisher publisher(pool, {scene.identity.public_key(),
+                               [&](Period period) { return scene.delegation(period); }, courier});
+    publisher.set_contents({});
+    while (publisher.status().toll == 0 && publisher.status().under_way) scene.run(1ms);
+    return publisher.status().toll;
+  };
+  EXPECT_EQ(worked_on(TollStage::kSteadyRequired, {}), 0);
+  EXPECT_EQ(worked_on(TollStage::kSteadyRequired, {22, 22}), 0);
+  EXPECT_EQ(worked_on(TollStage::kSteadyRequired, {22, 22, 18}), 18);
+  EXPECT_EQ(worked_on(TollStage::kSteadyRequired, {22, 22, 22}), 22);
+  EXPECT_EQ(worked_on(TollStage::kSteadyStarted, {18, 18, 18}), 0);
 }
 
 }  // namespace

@@ -62,6 +62,24 @@ TEST_F(UpkeepGateTest, SoDoesAStrainedGuard) {
   EXPECT_THAT(begun_in(1min, 150ms, 170ms), testing::AllOf(testing::Ge(5U), testing::Le(40U)));
 }
 
+TEST_F(UpkeepGateTest, ChecksAndPointsYieldOnlyForAWhileAndAuditsForGood) {
+  strained_ = true;
+  begun_in(10s, 150ms, 170ms);
+  queue(300, Job::kCheck, 2);
+  queue(300, Job::kPoint);
+  const auto begun = [this](Job job) { return std::ranges::count(begun_, job); };
+  clock_.advance(29s);
+  EXPECT_LT(begun(Job::kCheck), 10);
+  clock_.advance(30s);
+  EXPECT_EQ(begun(Job::kCheck), 300);
+  clock_.advance(1min);
+  EXPECT_LT(begun(Job::kPoint), 20);
+  begun_.clear();
+  clock_.advance(1min);
+  EXPECT_GT(begun(Job::kPoint), 280);
+  EXPECT_LT(begun(Job::kAudit), 20);
+}
+
 TEST_F(UpkeepGateTest, LongAndUnequalPathsAreNoQueue) {
   begun_in(1min, 300ms, 600ms);
   EXPECT_GT(begun_in(1min, 300ms, 600ms), 1000U);

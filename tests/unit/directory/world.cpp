@@ -24,7 +24,12 @@ World::World(const Options& options)
   rosters_.push_back(std::make_shared<Roster>(RosterState{.parameters = network_.parameters}));
   std::vector<wire::Change> listings;
   listings.emplace_back(wire::SetParameter{kStartOfFixes, kAtFounding});
-  listings.emplace_back(wire::SetParameter{kStartOfSteady, kAtFounding});
+  if (options.steady >= TollStage::kSteadyStarted)
+    listings.emplace_back(wire::SetParameter{kStartOfSteady, kAtFounding});
+  if (options.steady == TollStage::kSteadyRequired) {
+    listings.emplace_back(
+        wire::SetParameter{key_for(ParameterKey::kRequire, Capability::kSteady), kAtFounding});
+  }
   for (Node relay = 0; relay < options.relays; ++relay) {
     Machine& machine = nodes_[relay];
     nodes_[twin_of(relay)].id = machine.id = random.draw<NodeId>();

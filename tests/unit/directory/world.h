@@ -48,7 +48,8 @@ class World {
     std::chrono::seconds period = 4h;
     Duration into_period = 1h;
     std::chrono::seconds settling = 0s;
-    std::uint64_t storage_limit = 1 << 24;
+    std::uint64_t storage_limit = 1 << 26;
+    TollStage steady = TollStage::kSteadyStarted;
     // Relays take up no seat on an arc that the service is not on, to save time.
     bool only_service_arcs = false;
   };

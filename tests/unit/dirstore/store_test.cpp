@@ -15,9 +15,9 @@
 #include "dirstore/server.h"
 #include "linux/lmdb_database.h"
 #include "linux/lmdb_store.h"
-#include "linux/system_loop.h"
 #include "support/loopback.h"
 #include "support/temp_folder.h"
+#include "system/system_loop.h"
 #include "wire/codec.h"
 
 namespace lh {

@@ -2,6 +2,7 @@
 
 #include "base/random.h"
 #include "drop/incoming_file.h"
+#include "drop/message.h"
 #include "drop/multipart.h"
 #include "drop/part_head.h"
 #include "support/temp_folder.h"
@@ -115,6 +116,14 @@ TEST(IncomingFile, ItReplacesNothingAndLeavesNothingUnlessKept) {
   }
   IncomingFile(folder.path()).write(bytes_of("cut"));
   EXPECT_EQ(std::distance(std::filesystem::directory_iterator(folder.path()), {}), 3);
+}
+
+TEST(Message, KeepsEveryScriptAndCannotDriveATerminal) {
+  EXPECT_EQ(plain_text("مرحبا\tné 🙂\r\n<b>\rend"), "مرحبا\tné 🙂\n<b>\nend\n");
+  EXPECT_EQ(plain_text(std::string("\x1b[2J\0\x7f\xc2\x9b\n", 9)), "␛[2J␀␡\uFFFD\n");
+  for (const char* bad : {"caf\xe9", "\xc0\x9b", "\xed\xa0\x80", "\xf0\x9f\x99"}) {
+    EXPECT_EQ(plain_text(bad), std::nullopt);
+  }
 }
 
 }  // namespace

@@ -6,11 +6,11 @@
 #include "feed/follower.h"
 #include "feed/roster_search.h"
 #include "feed/server.h"
-#include "linux/system_loop.h"
 #include "support/loopback.h"
 #include "support/manual_scheduler.h"
 #include "support/temp_folder.h"
 #include "support/test_network.h"
+#include "system/system_loop.h"
 #include "wire/codec.h"
 
 namespace lh {

@@ -4,9 +4,9 @@
 #include <gtest/gtest.h>
 
 #include "feed/server.h"
-#include "linux/system_loop.h"
 #include "support/loopback.h"
 #include "support/test_network.h"
+#include "system/system_loop.h"
 
 namespace lh {
 namespace {

@@ -3,10 +3,10 @@
 
 #include <gtest/gtest.h>
 
-#include "linux/system_loop.h"
 #include "support/loopback.h"
 #include "support/manual_scheduler.h"
 #include "support/test_network.h"
+#include "system/system_loop.h"
 
 namespace lh {
 namespace {
@@ -29,7 +29,7 @@ class GuardWatchTest : public testing::Test {
       pins_.guards.front().pins.push_back({relay.id});
     }
     view_.adopt(network_.extend(loop_.wall(), changes));
-    watch_.on_changed = [this] { ++changes_; };
+    health_.on_changed = [this] { ++changes_; };
     watch_.check(id(0));
     EXPECT_TRUE(run_with({0}, [this] { return links_.round_trip(id(0)).has_value(); }));
     // Long enough for the next check to ping it.
@@ -192,7 +192,7 @@ TEST_F(GuardWatchInCrowd, AGuardThatOwesAnAnswerIsLeftAtOnceOnlyOnTheRostersWord
   link_to_guard();
   run_for(loop_, 2 * links_.round_trip(guard_.peer.id).value());
   watch_->check(guard_.peer.id);
-  clock_.advance(StallCheck::kLate - 1ms);
+  clock_.advance(PinLoad::kStall - 1ms);
   EXPECT_EQ(links_.link_count(), 1) << "the standby was dialled";
   EXPECT_FALSE(watch_->is_given_up(guard_.peer.id));
   view_.adopt(network_.extend(signed_at_ + 1s, {wire::MarkDown{guard_.peer.id}}));

@@ -51,11 +51,11 @@ TEST_F(PinChoiceTest, LatenessMovesWorkOnlyBetweenTheFirstTwoGuards) {
 
 TEST_F(PinChoiceTest, ALateGuardIsUsedBeforeTheThird) {
   choice.pass_over(guard(0), 2min);
-  health.set_silent(guard(1), true);
+  health.note_probe(guard(1), false);
   EXPECT_EQ(current(), guard(0));
   EXPECT_FALSE(choice.stood_in_for(guard(0).guard));
   EXPECT_EQ(choice.alternative(guard(0)), nullptr);
-  health.set_silent(guard(0), true);
+  health.note_probe(guard(0), false);
   EXPECT_EQ(current(), guard(2));
 }
 
@@ -91,7 +91,7 @@ TEST_F(PinChoiceTest, LatenessLeavesTwoVanguardsInUse) {
 
 TEST_F(PinChoiceTest, ALateVanguardIsUsedBeforeSilentOnes) {
   choice.pass_over(vanguard(0), 2min);
-  for (const std::size_t place : {1, 2, 3}) health.set_silent(vanguard(place), true);
+  for (const std::size_t place : {1, 2, 3}) health.note_probe(vanguard(place), false);
   EXPECT_FALSE(choice.avoids(vanguard(0)));
   EXPECT_TRUE(choice.avoids(vanguard(1)));
 }

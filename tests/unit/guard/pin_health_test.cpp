@@ -61,7 +61,7 @@ TEST_F(PinHealthTest, ANodeThatRunsLateBlamesAPinOnlyForMuchMore) {
 
 TEST_F(PinHealthTest, AVanguardIsJudgedApartBehindEachGuard) {
   const NodeId vanguard{{3}};
-  EXPECT_TRUE(health.set_silent({pin.guard, vanguard}, true));
+  health.note_probe({pin.guard, vanguard}, false);
   EXPECT_EQ(health.verdict({pin.guard, vanguard}), Verdict::kSilent);
   EXPECT_EQ(health.verdict({{{2}}, vanguard}), Verdict::kPrompt);
   EXPECT_EQ(verdict(), Verdict::kPrompt);

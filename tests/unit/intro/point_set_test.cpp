@@ -38,6 +38,16 @@ TEST_F(PointSetTest, UnderStrainItWaitsForSlowDialsAndNeedsNoSecondRevision) {
   EXPECT_EQ(service_.revisions, 1U);
 }
 
+TEST_F(PointSetTest, SoItDoesBehindACalmGuardIfItsFirstPointWasSlowToo) {
+  world_.clock.advance(1ms);
+  world_.hold_up(1500ms);
+  world_.clock.advance(900ms);
+  world_.cut(*world_.dialled.begin());
+  world_.clock.advance(8s);
+  EXPECT_EQ(working(), 3U);
+  EXPECT_EQ(service_.revisions, 1U);
+}
+
 TEST_F(PointSetTest, ABrokenCircuitNeedsNoNewDescriptor) {
   world_.clock.advance(1s);
   cut_all();
@@ -309,7 +319,7 @@ TEST_F(PointSetTest, UnderStrainSparePointsComeBackAtATrickleAndFirstPointsAtOnc
   world_.clock.advance(1min);
   EXPECT_GT(all_working(), 100U);
   EXPECT_LT(all_working(), 140U);
-  world_.clock.advance(17min);
+  world_.clock.advance(2min);
   EXPECT_EQ(all_working(), 300U);
 }
 

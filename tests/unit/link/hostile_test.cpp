@@ -3,8 +3,8 @@
 #include <gtest/gtest.h>
 
 #include "link/conversation.h"
-#include "linux/system_loop.h"
 #include "support/loopback.h"
+#include "system/system_loop.h"
 #include "wire/link.h"
 
 namespace lh {

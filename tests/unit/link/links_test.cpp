@@ -3,8 +3,8 @@
 #include "base/owned.h"
 #include "base/random.h"
 #include "link/conversation.h"
-#include "linux/system_loop.h"
 #include "support/loopback.h"
+#include "system/system_loop.h"
 #include "wire/link.h"
 
 namespace lh {
@@ -666,6 +666,22 @@ TEST_F(LinksTest, ProbingAnAddressLeavesNoLinkBehind) {
   ASSERT_TRUE(run_until(loop_, [&] { return alive.has_value(); }));
   EXPECT_EQ(alive, true);
   EXPECT_EQ(client_.link_count(), 0U);
+}
+
+// The kernel stands for the middlebox, which accepts at once.
+TEST(Middlebox, DoesNotHalveAnOriginsQuickestRoundTrip) {
+  SystemLoop loop;
+  SystemLoop far_loop;
+  const ListeningNode far(far_loop);
+  Links links(loop, {});
+  links.probe(far.peer, [](bool /*alive*/) {});
+  ASSERT_TRUE(run_until(loop, [&] { return links.traffic().sent > 0; }));
+  run_for(loop, 100ms);
+  ASSERT_TRUE(run_until(loop, [&] {
+    if (far.links.traffic().sent == 0) far_loop.run_ready();
+    return links.quickest(far.peer.id).has_value();
+  }));
+  EXPECT_GE(links.quickest(far.peer.id), 100ms);
 }
 
 }  // namespace

@@ -4,9 +4,9 @@
 
 #include <future>
 
-#include "linux/system_loop.h"
 #include "support/run_loop.h"
 #include "support/temp_folder.h"
+#include "system/system_loop.h"
 
 namespace lh {
 namespace {

@@ -9,9 +9,9 @@
 #include <thread>
 
 #include "base/error.h"
-#include "linux/system_loop.h"
 #include "support/run_loop.h"
 #include "support/temp_folder.h"
+#include "system/system_loop.h"
 
 namespace lh {
 namespace {

@@ -14,6 +14,7 @@ namespace lh::points {
 struct End {
   Hop* hop = nullptr;
   std::vector<Bytes> heard;
+  bool told_late = false;
 
   // One letter for each reply to a client: Waiting, Accepted, Busy, Gone, Refused, Unheard,
   // and K for back.
@@ -38,6 +39,7 @@ class RecordingHop final : public Hop {
   explicit RecordingHop(End& end) : end_(end) { end.hop = this; }
   ~RecordingHop() override { end_.hop = nullptr; }
   void send(ByteSpan message) override { end_.heard.push_back(copy_of(message)); }
+  void say_late() override { end_.told_late = true; }
 
  private:
   End& end_;

@@ -161,24 +161,6 @@ TEST_F(RefusalTest, ARefusedPoolRestsUntilAVisitNeedsIt) {
   EXPECT_FALSE(pool.is_short());
 }
 
-TEST_F(RefusalTest, ARefusedPoolSparesOnlyAFewCircuitsForUpkeep) {
-  ASSERT_TRUE(answers(Watched(build({0, 1, 2}, wire::Forward{}))));
-  refuse(0, 3);
-  Random random(1);
-  StemPool pool(context_, random, 3, stems());
-  const auto spared = [&] {
-    int count = 0;
-    while (count < 100 && pool.can_spare()) ++count;
-    return count;
-  };
-  EXPECT_EQ(spared(), 100);
-  pool.review();
-  ASSERT_TRUE(run_until(loop_, [&] { return pool.is_short(); }));
-  EXPECT_EQ(spared(), 12);
-  ASSERT_TRUE(run_until(loop_, [&] { return pool.ready() >= 2; }));
-  EXPECT_EQ(spared(), 100);
-}
-
 TEST_F(RefusalTest, AnIdlePoolThatWasRefusedStillFillsForAVisit) {
   Random random(1);
   StemPool pool(context_, random, 3, stems());

@@ -4,8 +4,8 @@
 #include <gtest/gtest.h>
 
 #include "link/conversation.h"
-#include "linux/system_loop.h"
 #include "support/loopback.h"
+#include "system/system_loop.h"
 #include "wire/codec.h"
 #include "wire/hop.h"
 

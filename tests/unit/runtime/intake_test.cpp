@@ -2,9 +2,9 @@
 
 #include <gtest/gtest.h>
 
-#include "linux/system_loop.h"
 #include "support/manual_scheduler.h"
 #include "support/run_loop.h"
+#include "system/system_loop.h"
 
 namespace lh {
 namespace {

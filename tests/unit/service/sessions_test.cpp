@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "linux/system_loop.h"
 #include "support/loopback.h"
+#include "system/system_loop.h"
 
 namespace lh {
 namespace {

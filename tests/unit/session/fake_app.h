@@ -33,6 +33,8 @@ class App {
   bool remote = false;
   // Its crash drops what the session has not read, as the library's reset does.
   bool is_spent = false;
+  // What its kernel has acknowledged. No event tells of a change.
+  Delivery delivery = Delivery::kDone;
   // It has been given more than it has read.
   std::function<bool()> lags = [] { return false; };
   std::function<Unread()> unread = [] { return Unread(); };
@@ -86,6 +88,7 @@ class App {
     void when_writable(Task task) override { app.writable_ = std::move(task); }
     void when_reset(Task task) override { app.reset_ = std::move(task); }
     void shut_down_writing() override { app.take_end(); }
+    Delivery delivery() const override { return app.delivery; }
     bool wants_receipt() const override { return app.wants_receipt; }
     std::uint64_t question() const override { return app.asked_; }
     void take_receipt(const Confirmed& confirmed) override { app.take_receipt(confirmed); }

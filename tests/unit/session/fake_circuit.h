@@ -37,6 +37,8 @@ class FakeCircuit : public std::enable_shared_from_this<FakeCircuit> {
   std::size_t sent_by(int side) const { return ways_.at(side).sent; }
   bool resting(int side) const { return ways_.at(side).resting; }
 
+  // For the cells that are sent from now on.
+  void reshape(PathShape shape) { shape_ = shape; }
   void freeze(int from) { ways_.at(from).frozen = true; }
   void freeze() { freeze(0), freeze(1); }
   void thaw() {

@@ -16,6 +16,7 @@ struct Weather {
   bool harsh = false;
   int circuit_faults = 0;
   bool second_circuits = false;
+  bool purges = false;
 };
 
 class Trial {
@@ -35,6 +36,7 @@ class Trial {
       pass(dice_.between(0ms, one_in(10) ? 5s : 300ms));
       if (one_in(8) && weather_.circuit_faults-- > 0) spoil(*world.circuit);
       if (weather_.second_circuits) stripe();
+      if (weather_.purges && world.client && one_in(12)) abandon_download();
       if (weather_.harsh) misfortune();
     }
     for (Talk& talk : world.talks) {
@@ -56,6 +58,16 @@ class Trial {
   void stripe() {
     if (one_in(5)) world.add_circuit(some_shape());
     if (world.second && one_in(16) && weather_.circuit_faults-- > 0) spoil(*world.second);
+  }
+
+  void abandon_download() {
+    if (!world.client->accepts_streams()) return;
+    Talk& talk = world.open();
+    talk.backend.write(kEndless);
+    world.after(dice_.between(0s, 2s), [this, &talk] {
+      talk.visitor.crash();
+      if (world.client && one_in(2)) world.leave_circuit();
+    });
   }
 
   void pass(Duration span) {
@@ -122,7 +134,8 @@ class Trial {
   void check_the_end() {
     for (const Talk& talk : world.talks) {
       for (const App* app : {&talk.visitor, &talk.backend}) {
-        if (!weather_.harsh && !app->finished) world.faults.emplace_back("did not finish");
+        if (!weather_.harsh && !app->finished && !talk.visitor.crashed())
+          world.faults.emplace_back("did not finish");
         if (app->connections > 0 && !app->finished && !app->saw_reset) {
           world.faults.emplace_back("left hanging");
         }
@@ -171,6 +184,12 @@ TEST(Simulation, EveryStreamOutlivesAFewFaultsOfTwoCircuits) {
 
 TEST(Simulation, RightBytesOrAResetWhateverHappensToTwoCircuits) {
   run_seeds({.harsh = true, .circuit_faults = 100, .second_circuits = true});
+}
+
+// Only a visitor that gives its stream up loses anything.
+TEST(Simulation, EveryOtherStreamOutlivesPurges) {
+  run_seeds({.circuit_faults = 4, .purges = true});
+  run_seeds({.circuit_faults = 6, .second_circuits = true, .purges = true});
 }
 
 // Stands for a session with a bug, to show that the checker would see it.

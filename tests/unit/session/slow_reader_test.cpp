@@ -92,6 +92,18 @@ TEST_P(SlowReader, GetsAllThatCameBeforeAReset) {
   EXPECT_EQ(reader.received, size);
 }
 
+TEST_P(SlowReader, MayEndItsOwnDirectionWhileTheResetWaits) {
+  reader.delivery = Delivery::kPending;
+  reader.read_only(kEndless);
+  crash();
+  world.clock.advance(5s);
+  ASSERT_FALSE(reader.saw_reset);
+  reader.close_writing();
+  world.clock.advance(1s);
+  reader.delivery = Delivery::kDone;
+  EXPECT_EQ(reader.received, size);
+}
+
 TEST_P(SlowReader, MayPauseForAnHourAndSendKeepAlives) {
   crash();
   for (int i = 0; i < 240; ++i) {

@@ -1,6 +1,7 @@
 // Streams on a circuit that does not fail. Times are simulated, so they are exact.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <ranges>
 
@@ -458,6 +459,57 @@ TEST(Windows, ATransferKeepsOnlySecondsQueuedAheadOfAThinLine) {
   const std::size_t sent = world.circuit->sent_by(0);
   world.clock.advance(30s);
   EXPECT_GT(world.circuit->sent_by(0) - sent, 900U);
+}
+
+TEST(Windows, ADelayThatIsNotItsOwnDoesNotStarveATransfer) {
+  // 1,000 records a second.
+  World world({.one_way = 175ms, .cell_time = 1ms});
+  Talk& talk = world.open();
+  talk.backend.write(kEndless);
+  world.clock.advance(5s);
+  world.circuit->reshape({.one_way = 375ms, .cell_time = 1ms});
+  world.clock.advance(10s);
+  const std::size_t before = talk.visitor.received;
+  world.clock.advance(30s);
+  EXPECT_GT(talk.visitor.received - before, 30 * 800 * wire::kRecordSize);
+}
+
+TEST(Windows, ATransferFollowsARateThatJumps) {
+  World world({.one_way = 175ms, .cell_time = 5ms});
+  Talk& talk = world.open();
+  talk.backend.write(kEndless);
+  world.clock.advance(15s);
+  EXPECT_LT(world.host_budget.held(), 110 * wire::kRecordSize);
+  world.circuit->reshape({.one_way = 175ms, .cell_time = 200us});
+  world.clock.advance(4s);
+  const std::size_t before = talk.visitor.received;
+  world.clock.advance(4s);
+  EXPECT_GT(talk.visitor.received - before, 4 * 4700 * wire::kRecordSize);
+}
+
+TEST(Windows, WhatWasSentForAnAbandonedStreamIsLeftBehind) {
+  // 256 kbit/s, on which the first window takes 36 s.
+  World world({.one_way = 175ms, .cell_time = 30ms});
+  Talk& chat = world.open();
+  Talk& video = world.open();
+  video.backend.write(kEndless);
+  world.clock.advance(2s);
+  chat.backend.write(10);
+  video.visitor.crash();
+  EXPECT_LT(world.run_until([&] { return chat.visitor.received == 10; }), 3s);
+  EXPECT_EQ(world.resumes, 1);
+  EXPECT_THAT(world.faults, IsEmpty());
+}
+
+// A known issue: the promise is expected to fail.
+TEST(Windows, AFirstWindowCanHoldUpAQuietStream) {
+  World world({.one_way = 175ms, .cell_time = 30ms});
+  Talk& chat = world.open();
+  world.open().backend.write(kEndless);
+  world.clock.advance(1s);
+  chat.backend.write(10);
+  const Duration waited = world.run_until([&] { return chat.visitor.received == 10; });
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(waited, 5s), "waited");
 }
 
 TEST(Windows, ChatPassesBulkOnASlowCircuit) {

@@ -47,6 +47,7 @@ class World {
     client->on_ended = [this] { client.reset(); };
     client->on_idle = [this] { ++idle_reports; };
     client->on_needs_circuit = [this] { asks.push_back(clock.now()), seek_circuit(); };
+    client->on_clogged = [this] { leave_circuit(); };
     client->on_recovered = [this] { ++recoveries, ++round_; };
   }
 
@@ -73,6 +74,12 @@ class World {
     client->open(port, talk.visitor.hand_over(early), wait ? done : nullptr);
     if (!wait) client->attach(id, wrap(talk.visitor.connect()));
     return talk;
+  }
+
+  // Though it works.
+  void leave_circuit() {
+    client->allow_purges();
+    seek_circuit();
   }
 
   // Beside the one in use.

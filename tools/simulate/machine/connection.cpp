@@ -104,7 +104,8 @@ void Connection::proceed() {
     while (auto next = sender_.next(std::max(stack_.clock().now(), last_sent_))) {
       send(Kind::kData, std::move(*next));
     }
-    const Time deadline = std::min(sender_.deadline(), receiver_.deadline());
+    const Time deadline =
+        std::min({sender_.deadline(), sender_.paced_until(), receiver_.deadline()});
     if (deadline == Time::max()) {
       timer_.reset();
     } else if (deadline < timer().deadline()) {
@@ -194,6 +195,10 @@ void Connection::shut_down_writing() {
   sender_.finish();
   proceed();
   if (broken()) owner_->on_change();
+}
+
+void Connection::tolerate_loss() {
+  if (peer_.machine != id_.machine && stack_.has_bbr()) sender_.use_bbr();
 }
 
 bool Connection::writable() const {

@@ -39,6 +39,7 @@ class Connection {
   Transfer read(MutableBytes into);
   Transfer write(ByteSpan bytes);
   void shut_down_writing();
+  void tolerate_loss();
   bool readable() const { return receiver_.has_data() || receiver_.ended() || error_ != 0; }
   bool writable() const;
   bool broken() const { return error_ != 0 || (receiver_.ended() && sender_.finishing()); }

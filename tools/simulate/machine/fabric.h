@@ -20,6 +20,8 @@ class Fabric final : public Scheduler {
   struct Options {
     std::uint64_t seed = 1;
     std::size_t mtu = 1500;
+    // Whether a socket that asks for BBR gets it.
+    bool bbr = false;
     // Between the machines of any two sites. None is zero.
     std::vector<std::vector<Duration>> round_trips{{50ms}};
     WallTime wall_at_start;

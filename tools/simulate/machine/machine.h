@@ -52,6 +52,8 @@ class Machine final : public Scheduler {
   const Meter& meter() const { return meter_; }
 
   void set_line(const Line& line) { hardware_.line = line; }
+  // Only longer than it began, since machines run that far apart.
+  void set_delay(Duration delay) { hardware_.delay = delay; }
   // Faults may overlap, so each cut needs its own mending.
   void cut() { ++cuts_; }
   void mend() { --cuts_; }

@@ -42,12 +42,16 @@ struct Node {
   std::uint32_t boots = 0;
   // While it is off, nothing that it writes reaches its disk or a socket.
   bool on = true;
+  // What its kernel tells a program that asks. Only a cut stops its packets.
+  bool has_routes = true;
   Sabotage sabotage;
   std::function<void(log::Level, std::string_view line)> on_log;
   // See HelloCopier.
   using Introduce = std::function<void(ByteSpan request)>;
   bool copies_hellos = false;
   std::function<void(ByteSpan request, const Introduce&)> on_introduction;
+  // If any, its connections seem to come from so many public subnets.
+  std::uint32_t subnets = 0;
 
   // In 10.0.0.0/8.
   Endpoint address(std::uint16_t port = 0) const;

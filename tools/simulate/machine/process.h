@@ -46,7 +46,7 @@ class Process final : private Tracer, public Loop, private Thread {
   std::unique_ptr<Listener::Port> listen(const SocketAddress& address,
                                          Listener::Accepted accepted) override;
   bool seen_listening(const SocketAddress& address) override;
-  bool has_route(const Endpoint& to) const override { return to.is_v4(); }
+  bool has_route(const Endpoint& to) const override { return node_.has_routes && to.is_v4(); }
   std::size_t open_file_limit() const override { return std::size_t{1} << 16; }
   std::unique_ptr<Workers::Pool> start_threads(std::size_t count, Workers::Use use) override;
   std::unique_ptr<Store> open_store(const Path& file, std::size_t most_bytes) override;

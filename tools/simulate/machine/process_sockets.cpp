@@ -41,14 +41,23 @@ class SimulatedSocket final : public Socket, private Process::Source, private Co
   void shut_down_writing() override { connection_.shut_down_writing(); }
   void reset_on_close(bool on) override { connection_.reset_on_close = on; }
   void limit_unsent(std::size_t bytes) override { connection_.most_unsent = bytes; }
+  void tolerate_loss() override { connection_.tolerate_loss(); }
   void keep_alive(std::chrono::seconds idle) override { connection_.keep_alive = idle; }
   Progress progress() const override { return connection_.progress(); }
   std::optional<Endpoint> remote() const override {
     if (is_unix()) return std::nullopt;
-    return process().node().machine.fabric().nodes()[connection_.peer_node()].address(1);
+    const Node& peer = process().node().machine.fabric().nodes()[connection_.peer_node()];
+    Endpoint address = peer.address(1);
+    if (peer.subnets > 0) {
+      const std::uint32_t subnet = connection_.peer().slot % peer.subnets;
+      store(MutableBytes(address.ip).last(4), kBenchmarkRange + (subnet << 8) + 1);
+    }
+    return address;
   }
 
  private:
+  // 198.18.0.0/15.
+  static constexpr std::uint32_t kBenchmarkRange = 0xc6120000;
   enum Kind : std::uint8_t { kReadable, kWritable, kBroken };
 
   bool is_unix() const { return connection_.peer_node() == process().node().number; }

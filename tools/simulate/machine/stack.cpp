@@ -108,6 +108,8 @@ void Stack::tidy() {
 
 Scheduler& Stack::clock() const { return machine_; }
 
+bool Stack::has_bbr() const { return machine_.fabric().options().bbr; }
+
 std::uint16_t Stack::segment_size(std::uint32_t peer_machine) const {
   if (peer_machine == machine_.number()) return kLargestSegment;
   return std::min<std::size_t>(machine_.fabric().mtu() - Packet::kHeaders, kLargestSegment);

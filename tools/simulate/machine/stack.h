@@ -32,6 +32,7 @@ class Stack {
 
   // For connections.
   Scheduler& clock() const;
+  bool has_bbr() const;
   std::uint16_t segment_size(std::uint32_t peer_machine) const;
   void send(Packet packet);
   void refuse(const Packet& packet);

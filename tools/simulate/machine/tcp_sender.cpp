@@ -17,7 +17,16 @@ constexpr Duration kProbeSlack = 2ms;
 }  // namespace
 
 std::optional<TcpSender::Sending> TcpSender::next(Time now) {
-  if (in_flight_ >= cubic_.window() && !forced_) return std::nullopt;
+  paced_until_ = Time::max();
+  if (in_flight_ >= window() && !forced_) return std::nullopt;
+  if (bbr_ && !forced_) {
+    if (lost_ == 0 && unsent_.empty()) {
+      bbr_->ran_dry(in_flight_);
+    } else if (now < bbr_->next_departure()) {
+      paced_until_ = bbr_->next_departure();
+      return std::nullopt;
+    }
+  }
   const bool forced = std::exchange(forced_, false);
   if (lost_ > 0) return repeat(*std::ranges::find(flight_.all(), State::kLost, &Sent::state), now);
   if (auto fresh = next_new(now)) return fresh;
@@ -38,7 +47,7 @@ std::optional<TcpSender::Sending> TcpSender::next_new(Time now) {
   }
   flight_.push({cut(size), now});
   peak_ = std::max(peak_, ++in_flight_);
-  last_sent_ = now;
+  stamp(flight_.all().back(), now);
   if (flight_.size() == 1 || (mode_ == Mode::kOpen && !probed_)) arm(now);
   return Sending{flight_.all().back().segment};
 }
@@ -71,8 +80,13 @@ Segment TcpSender::cut(std::size_t size) {
 
 TcpSender::Sending TcpSender::repeat(Sent& sent, Time now) {
   set_state(sent, State::kInFlight);
-  last_sent_ = sent.at = now;
+  stamp(sent, now);
   return {sent.segment, true};
+}
+
+void TcpSender::stamp(Sent& sent, Time now) {
+  last_sent_ = sent.at = now;
+  if (bbr_) sent.mark = bbr_->sent(now, flight_.size() == 1, trip_.smoothed());
 }
 
 void TcpSender::set_state(Sent& sent, State state) {
@@ -91,8 +105,8 @@ void TcpSender::acknowledged(const Packet& packet, Time now) {
     return;
   }
   const std::size_t before = flight_.size();
-  const std::uint32_t arrived = take_arrivals(packet);
-  if (arrived == 0) return;
+  const Bbr::Arrivals arrived = take_arrivals(packet);
+  if (arrived.count == 0) return;
   const Duration sample = now - packet.echo;
   trip_.add(sample);
 
@@ -107,23 +121,29 @@ void TcpSender::acknowledged(const Packet& packet, Time now) {
   if (packet.expected >= recovery_end_) mode_ = Mode::kOpen;
   if (packet.held_until > packet.held_from) find_losses(packet);
   const bool limited = (cubic_.in_slow_start() ? 2 * peak_ - 1 : peak_) >= cubic_.window();
-  if (mode_ != Mode::kRecovering && limited) cubic_.grow(arrived, sample, trip_, now);
+  if (bbr_) {
+    if (mode_ != Mode::kTimedOut) bbr_->restore();
+    bbr_->acknowledged(arrived, now, trip_.least(), in_flight_, lost_ > 0);
+  } else if (mode_ != Mode::kRecovering && limited) {
+    cubic_.grow(arrived.count, sample, trip_, now);
+  }
   if (flight_.size() == before) return;
   timeouts_ = 0;
   probed_ = false;
   arm(now);
 }
 
-// Returns how many segments are newly known to have arrived.
-std::uint32_t TcpSender::take_arrivals(const Packet& packet) {
+// Returns the segments that are newly known to have arrived.
+Bbr::Arrivals TcpSender::take_arrivals(const Packet& packet) {
   const std::uint32_t first = flight_.front().segment.number;
-  std::uint32_t arrived = 0;
+  Bbr::Arrivals arrived;
   const auto mark = [&](std::uint32_t number) {
     Sent& sent = flight_.all()[number - first];
     if (sent.state == State::kArrived) return false;
     set_state(sent, State::kArrived);
     sent.segment.bytes.reset();
-    return ++arrived > 0;
+    if (sent.at >= arrived.sent_at) arrived = {arrived.count, sent.mark, sent.at};
+    return ++arrived.count > 0;
   };
   // A run grows at its end, so the rest of it is mostly known.
   for (std::uint32_t end = packet.held_until; end > std::max(packet.held_from, first); --end) {
@@ -170,7 +190,7 @@ TcpSender::Expiry TcpSender::expire(Time now) {
     }
     if (std::exchange(mode_, Mode::kTimedOut) != Mode::kTimedOut) timed_out_at_ = now;
     recovery_end_ = next_number_;
-    cubic_.timed_out();
+    bbr_ ? bbr_->timed_out() : cubic_.timed_out();
   }
   arm(now);
   return expiry;

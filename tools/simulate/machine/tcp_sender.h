@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "machine/bbr.h"
 #include "machine/cubic.h"
 #include "machine/fifo.h"
 #include "machine/packet.h"
@@ -22,6 +23,9 @@ class TcpSender {
   TcpSender(std::uint16_t segment_size, Label label)
       : segment_size_(segment_size), last_label_(label) {}
 
+  // In place of cubic.
+  void use_bbr() { bbr_ = std::make_unique<Bbr>(); }
+
   void write(ByteSpan bytes) { unsent_.append(bytes); }
   // For the next cell that is written.
   void add_label(Label label) { labels_.push(label); }
@@ -37,6 +41,8 @@ class TcpSender {
 
   // Time::max() if it waits for nothing.
   Time deadline() const { return deadline_; }
+  // When pacing lets the next segment leave. Time::max() if that holds none back.
+  Time paced_until() const { return paced_until_; }
   enum class Expiry : std::uint8_t { kSendNext, kProbeWindow, kGiveUp };
   Expiry expire(Time now);
 
@@ -50,13 +56,16 @@ class TcpSender {
     Segment segment;
     Time at;
     State state = State::kInFlight;
+    Bbr::Mark mark;
   };
 
+  std::uint32_t window() const { return bbr_ ? bbr_->window() : cubic_.window(); }
+  void stamp(Sent& sent, Time now);
   std::optional<Sending> next_new(Time now);
   Segment cut(std::size_t size);
   Sending repeat(Sent& sent, Time now);
   void set_state(Sent& sent, State state);
-  std::uint32_t take_arrivals(const Packet& packet);
+  Bbr::Arrivals take_arrivals(const Packet& packet);
   void find_losses(const Packet& packet);
   void arm(Time now);
 
@@ -64,10 +73,12 @@ class TcpSender {
   Fifo<Label> labels_;
   Fifo<Sent> flight_;
   Cubic cubic_;
+  std::unique_ptr<Bbr> bbr_;
   RoundTrip trip_;
   std::uint64_t bytes_sent_ = 0;
   std::uint64_t room_ = 0;
   Time deadline_ = Time::max();
+  Time paced_until_ = Time::max();
   Time last_sent_;
   Time timed_out_at_;
   std::uint32_t next_number_ = 0;

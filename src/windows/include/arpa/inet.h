@@ -1,0 +1,3 @@
+#pragma once
+
+#include <ws2tcpip.h>

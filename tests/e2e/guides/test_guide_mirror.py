@@ -1,0 +1,153 @@
+"""docs/guides/mirror.md, with nginx in front of an HTTPS site that names itself in every way."""
+
+import base64
+import gzip
+import json
+import os
+import shlex
+import ssl
+import subprocess
+import tempfile
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+from guides.test_guide_newsroom import start_nginx
+from guides.test_guide_visiting import headless
+from harness import BINARY, Host, Lab, eventually
+from harness.chromium import Chromium
+from harness.guides import Guide
+from harness.servers import running
+
+WWW, STATIC = "https://www.example.org", "https://static.example.org"
+DOT = base64.b64decode("R0lGODlhAQABAIAAAAAAAP///ywAAAAAAQABAAACAUwAOw==")
+FRONT = f"""<!doctype html><link rel=preconnect href={STATIC}>
+<link rel=stylesheet href=//static.example.org/site.css><script src={STATIC}/site.js></script>
+<img src=https://example.org/apex.gif><img src=http://www.example.org/plain.gif>
+<img src=https://ads.example.net/advert.gif><script>document.title = "injected"</script>
+<form method=post action={WWW}/login></form><script nonce=abc>onload = logIn</script>"""
+SCRIPT = f"""async function logIn() {{
+  const {{image}} = await (await fetch("{STATIC}/list.json")).json();
+  await Object.assign(new Image(), {{src: image}}).decode();
+  await fetch("https:/" + "/www.example" + ".org/built").catch(() => null);
+  if (!document.title) document.forms[0].submit();
+}}"""
+PAGES = {
+    "www.example.org/": ("text/html", FRONT),
+    "www.example.org/account": ("text/html", "Welcome"),
+    "static.example.org/site.js": ("text/javascript", SCRIPT),
+    "static.example.org/site.css": ("text/css", f"html {{background: url({STATIC}/back.gif)}}"),
+    "static.example.org/list.json": (
+        "application/json",
+        json.dumps({"image": f"{WWW}/listed.gif"}).replace("/", r"\/"),
+    ),
+}
+IMAGES = {f"www.example.org/{name}.gif" for name in ("apex", "plain", "listed")}
+HEADERS = {
+    "Access-Control-Allow-Origin": WWW,
+    "Alt-Svc": 'h2="www.example.org:443"',
+    "Content-Security-Policy": f"default-src {WWW} {STATIC}; script-src {STATIC} 'nonce-abc'; "
+    "upgrade-insecure-requests",
+    "Content-Security-Policy-Report-Only": f"default-src 'none'; report-uri {WWW}/reports",
+    "Link": f"<{STATIC}>; rel=preconnect",
+    "Strict-Transport-Security": "max-age=999",
+}
+
+
+class OrdinarySite(BaseHTTPRequestHandler):
+    def answer(self, status, headers, body=b""):
+        self.send_response(status)
+        if "gzip" in self.headers.get("Accept-Encoding", ""):
+            headers, body = headers | {"Content-Encoding": "gzip"}, gzip.compress(body)
+        for name, value in (HEADERS | headers | {"Content-Length": len(body)}).items():
+            self.send_header(name, value)
+        self.end_headers()
+        self.wfile.write(body)
+
+    def do_GET(self):
+        place = self.headers["Host"] + self.path
+        self.server.seen[place] = self.headers.get("Cookie")
+        kind, text = PAGES.get(place, ("image/gif", None))
+        self.answer(200, {"Content-Type": kind}, text.encode() if text else DOT)
+
+    def do_POST(self):
+        if (self.headers["Origin"], self.headers["Referer"]) != (WWW, WWW + "/"):
+            return self.answer(403, {})
+        cookie = "login=1; Domain=.example.org; Path=/; Secure; HttpOnly"
+        self.answer(303, {"Location": f"{WWW}/account", "Set-Cookie": cookie})
+
+    def log_message(self, *_):
+        pass
+
+
+@pytest.fixture(scope="module")
+def mirror(tmp_path_factory, network):
+    with Lab(tmp_path_factory.mktemp("mirror")) as lab:
+        root = Path(lab.enter_context(tempfile.TemporaryDirectory()))
+        root.chmod(0o755)
+        (root / "run").mkdir()
+        make = "openssl req -x509 -newkey ed25519 -nodes -keyout key -out cert -subj /CN=example"
+        names = "subjectAltName=DNS:*.example.org"
+        subprocess.run([*make.split(), "-addext", names], cwd=root, check=True, capture_output=True)
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        context.load_cert_chain(root / "cert", root / "key")
+        site = lab.enter_context(ThreadingHTTPServer(("127.0.0.1", 0), OrdinarySite))
+        site.socket, site.seen = context.wrap_socket(site.socket, server_side=True), {}
+        threading.Thread(target=site.serve_forever, daemon=True).start()
+        lab.callback(site.shutdown)
+
+        words = {"/etc/ssl/certs/ca-certificates.crt": root / "cert"}
+        words |= {path: f"{root}{path}" for path in ("/etc/", "/run/")}
+        for name in ("www", "static"):
+            words[f"{name}.example.org:443"] = f"127.0.0.1:{site.server_port}"
+        guide = Guide("mirror.md", root, words)
+        start_nginx(lab, root, guide.write("nginx"), "mirror")
+        command = [*shlex.split(guide.take("The host"))[1:], "--network", network.file]
+        host = lab.own(Host(lab.folder("host"), command))
+        assert not guide.untaken()
+        yield SimpleNamespace(address=host.address, seen=site.seen)
+
+
+def assert_logs_in(mirror):
+    assert eventually(lambda: mirror.seen.get("www.example.org/account"), "the login") == "login=1"
+    wanted = {*PAGES, *IMAGES, "static.example.org/back.gif"}
+    eventually(lambda: wanted <= set(mirror.seen), "every part of the page")
+
+
+def test_the_mirror_works_in_browse(lab, client, mirror):
+    mirror.seen.clear()
+    words = ["browse", mirror.address, "--state", client.state]
+    env = os.environ | {"XDG_RUNTIME_DIR": lab.enter_context(tempfile.TemporaryDirectory())}
+    with running(BINARY, *words, "--browser", headless(lab.folder("bin"), "firefox-esr"), env=env):
+        assert_logs_in(mirror)
+
+
+def test_no_request_escapes_from_a_browser_that_could_reach_the_ordinary_site(lab, client, mirror):
+    mirror.seen.clear()
+    escapes = []
+    trap = lab.backend(escapes.append).target
+    browser = Chromium(
+        lab,
+        f"--proxy-server=127.0.0.1:{client.http_port}",
+        "--proxy-bypass-list=*example.org;*example.net",
+        f"--host-resolver-rules=MAP *example.org {trap}, MAP *example.net {trap}",
+        f"--unsafely-treat-insecure-origin-as-secure=http://{mirror.address}",
+        scripts=True,
+    )
+    browser.open(f"http://{mirror.address}/")
+    assert_logs_in(mirror)
+    eventually(lambda: browser.text() == "Welcome")
+    assert browser.evaluate("location.host")["value"] == mirror.address and not escapes
+    browser.open(WWW)
+    eventually(lambda: escapes, "the trap to count")
+
+
+def test_another_sites_form_stays_another_sites(client, mirror):
+    def status(origin):
+        words = ["-d", "", "-H", f"Origin: {origin}", "-e", f"{origin}/", "-w", "%{http_code}"]
+        return client.curl(f"http://{mirror.address}/login", *words).stdout
+
+    assert status(f"http://{mirror.address}") == b"303"
+    assert status(f"http://{mirror.address}.other.lantern") == b"403"
