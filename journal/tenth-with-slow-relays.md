@@ -20,9 +20,15 @@ One machine cannot say: a tenth takes about 100 cores, and most of a worker's CP
 
 The same run at f2e4d1a0 was **worse:** 99.89% were served, with a p50 of 1.28 s and a p99 of 4.15 s. Here is [its report](scale/tenth-f2e4d1a0.json).
 
-Five workers were starved at times, and the busiest was over 92% in use throughout. An open chat's round trip rose from 0.37 to 0.44 s, which points to the machines. So the two runs do not compare the builds. That takes both on one set of machines, which is the next question.
+Five workers were starved at times, and the busiest was over 92% in use throughout. The two runs had different machines, so they do not compare the builds. We ran both on that second set, in this order:
 
-325 of the 364 failures went to one host. Its guard of one colour was throttled, and another of its guards was on the most starved machine. The flood had 2 silent introductions and 7 lost.
+| Build | Served | p50; p99, s | Packets a visit | Machines starved at times |
+|---|---|---|---|---|
+| f2e4d1a0 | 99.893% | 1.28; 4.15 | 317 | 5 |
+| 044c1e02 | 99.978% | 1.08; 2.77 | 304 | 1 |
+| f2e4d1a0 | 99.975% | 1.14; 2.89 | 320 | 3 |
+
+**So late signals gained nothing on real machines,** and the newer build cost about 5% more packets. In its first run, 325 of the 364 failures went to one host. Its guard of one colour was throttled, and another of its guards was on the most starved machine. The flood had 2 silent introductions and 7 lost.
 
 ## How hard to throttle
 

@@ -27,7 +27,7 @@ async def keep_measuring(station: Station) -> None:
     peer = run.plan.machines[station.machine.number - 1].address
     device = json.loads(await station.output("ip", "-json", "route", "get", peer))[0]["dev"]
     counters = _counters(station.network, device)
-    spent: dict[str, float] = {}
+    spent: dict[str, dict[str, float]] = {}
     while True:
         at_s = await run.next_slice()
         before, counters = counters, _counters(station.network, device)
@@ -35,14 +35,14 @@ async def keep_measuring(station: Station) -> None:
         for process in station.processes.values():
             with suppress(OSError, IndexError):
                 if pid := process.pid:
-                    cpu = time.clock_gettime((~pid << 3) | 2)  # See clock_getcpuclockid(3).
-                    used = {"cpu_s": round(cpu - spent.get(process.run, 0), 4)}
-                    nodes[process.name], spent[process.run] = used | _holdings(process, pid), cpu
+                    times, earlier = _times(pid), spent.get(process.run, {})
+                    used = {key: round(times[key] - earlier.get(key, 0), 4) for key in times}
+                    nodes[process.name], spent[process.run] = used | _holdings(process, pid), times
         if run.software.ours:
             asked = [station.processes[name] for name in nodes]
             for levels, more in zip(nodes.values(), await asyncio.gather(*map(_survey, asked))):
                 levels |= more
-        usage: Answer = {key: counters[key] - before[key] for key in counters}
+        usage: Answer = {key: round(counters[key] - before[key], 2) for key in counters}
         usage["lag_ms"], station.lag = round(1000 * station.lag), 0
         if at_s == 0:
             usage["congestion"] = await _congestion(station)
@@ -84,6 +84,19 @@ def _counters(network: Network, device: str) -> dict[str, float]:
         "connections": network.counter("Tcp", "ActiveOpens"),
         "busy_s": (sum(ticks) - ticks[3] - ticks[4]) / TICK,
         "cpu_s": sum(ticks) / TICK,
+        "disk_s": ticks[4] / TICK,
+        "stolen_s": ticks[7] / TICK,
+        "rig_s": time.process_time(),
+    }
+
+
+def _times(pid: int) -> dict[str, float]:
+    """`queued_s` is how long its loop was ready to run and had no core."""
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    return {
+        "cpu_s": time.clock_gettime((~pid << 3) | 2),  # See clock_getcpuclockid(3).
+        "kernel_s": int(fields[12]) / TICK,
+        "queued_s": round(int(Path(f"/proc/{pid}/schedstat").read_text().split()[1]) / 1e9, 2),
     }
 
 

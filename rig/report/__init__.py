@@ -13,7 +13,7 @@ from ..checks.events import Event, of_kind
 from ..checks.timeline import Timeline
 from ..plan import Plan
 from ..scenario import Scenario
-from . import steadiness
+from . import steadiness, time_spent
 from .blame import Blame
 from .costs import Costs
 from .goals import check_goals, judge_goal
@@ -53,6 +53,7 @@ def make_report(events: Sequence[Event]) -> Report:
         "processes": costs.processes(visits),
         "hosts": costs.hosts(requests.outcomes("all").served),
         "blame": Blame(timeline, requests.slices).describe(),
+        "time": time_spent.describe(timeline, requests.slices),
         "faults": Counter(each["action"] for each in timeline.outages + timeline["scene"]),
         "cuts_s": [[s["at_s"], s["until_s"]] for s in run["script"] if s["action"] == "cut"],
         "steadiness": steadiness.describe(timeline, requests, [s["published"] for s in slices]),

@@ -59,6 +59,7 @@ class Client {
   // For a proxy that is open to every user.
   Proxy::Options proxy_options();
   Origin& origin() { return origin_; }
+  Visits& visits() { return visits_; }
   RosterView& roster() { return origin_.roster(); }
   Json status() const;
 

@@ -100,7 +100,10 @@ void Contact::add(Call& call) {
   visit_ =
       visits_.start(call.destination_, std::nullopt, early_, std::nullopt, {.last = call.left_});
   visit_->on_begun = [this](const Fetched& descriptor) { keys_.follow(descriptor, std::nullopt); };
-  visit_->on_met = [this](Meeting& meeting) { met(meeting); };
+  visit_->on_met = [this](Meeting& meeting) {
+    visits_.on_met(visitor_, visit_->progress());
+    met(meeting);
+  };
   visit_->on_failed = [this](const Failure& failure) {
     over_ = true;
     settle_soon();

@@ -43,6 +43,9 @@ class Visits {
   std::unique_ptr<Lookup> look_up(Lookup::Request request, Origin::StemSource stems = {},
                                   std::shared_ptr<Passenger> passenger = nullptr);
 
+  // A new session has met its service. It is for a benchmark's reports.
+  Callback<const Visitor&, const Visit::Progress&> on_met;
+
   void count_early_request() { ++early_requests_; }
 
   // Off by default. On, a connection on an open session is confirmed without asking the host, which

@@ -12,6 +12,7 @@ class Ordinary final : public Caller {
   }
   std::unique_ptr<Call> connect(const Destination& to) override { return client_.connect(to); }
   GuardsUsed& guards() override { return guards_; }
+  Visits& visits() override { return client_.visits(); }
 
  private:
   Client client_;
@@ -35,6 +36,7 @@ class Revisitor final : public Caller {
     return tables_.emplace_back(visits_).connect(to);
   }
   GuardsUsed& guards() override { return guards_; }
+  Visits& visits() override { return visits_; }
 
  private:
   void sweep() {

@@ -17,6 +17,7 @@ class Caller {
   virtual ~Caller() = default;
   virtual std::unique_ptr<Call> connect(const Destination& destination) = 0;
   virtual GuardsUsed& guards() = 0;
+  virtual Visits& visits() = 0;
 
   Callback<> on_ready;
 };

@@ -7,6 +7,7 @@
 #include "orders.h"
 #include "plan.h"
 #include "reader.h"
+#include "steps.h"
 #include "system/system_loop.h"
 #include "tally.h"
 
@@ -29,12 +30,14 @@ class Crowd {
   struct Errand {
     Errand(Loop& loop, Caller& from, const Visitor& visitor, std::uint32_t to, Traffic& entry)
         : caller(from),
+          service(visitor.service),
           host(to),
           hosts_colour(colour_of(visitor.service)),
           reader(loop, from.connect({visitor, kPort}), to),
           traffic(entry),
           pause(loop) {}
     Caller& caller;
+    ServiceKey service;
     std::uint32_t host;
     Colour hosts_colour;
     Reader reader;
@@ -59,6 +62,7 @@ class Crowd {
   void ask(Errand& errand, Time due);
   const Tally::Key& key_now(Errand& errand);
   void note_trouble(const Errand& errand, std::string_view outcome);
+  void note_steps(const Errand& errand, bool served);
   void visit(Traffic& traffic, Time due);
   void stream(Traffic& traffic);
   void stall(Traffic& traffic);
@@ -74,6 +78,9 @@ class Crowd {
   std::size_t ready_ = 0;
   Tally tally_;
   Troubles troubles_;
+  Steps steps_;
+  // Of the meetings whose visits have yet to end.
+  std::map<std::pair<const Caller*, ServiceKey>, Visit::Progress> progress_;
   Owned<Errand> errands_;
   Timer ramp_{loop_};
   Timer done_{loop_};
@@ -96,7 +103,8 @@ Crowd::Crowd(SystemLoop& loop, const Arguments& arguments, const NetworkFile& ne
         return Json{{"clients", clients_.size()},
                     {"ready", ready_},
                     {"counts", tally_.take()},
-                    {"troubles", troubles_.take()}};
+                    {"troubles", troubles_.take()},
+                    {"steps", steps_.take()}};
       }) {
   options_.origin.restarted = elapsed() > 0s;
   add_client();
@@ -121,6 +129,10 @@ void Crowd::add_client() {
       has_wrong_clock(clients_.size()) ? std::chrono::floor<std::chrono::seconds>(error) : 0s;
   clients_.push_back((orders_.revisit ? Caller::revisiting : Caller::ordinary)(loop_, options_));
   clients_.back()->on_ready = [this] { ++ready_; };
+  clients_.back()->visits().on_met = [this, caller = clients_.back().get()](
+                                         const Visitor& visitor, const Visit::Progress& progress) {
+    progress_[{caller, visitor.service}] = progress;
+  };
   // The first fetches the roster, which the others then share.
   if (clients_.size() == 1) {
     clients_.back()->on_ready = [this] {
@@ -212,6 +224,13 @@ void Crowd::note_trouble(const Errand& errand, std::string_view outcome) {
                  errand.caller.guards().first(other(errand.hosts_colour))});
 }
 
+void Crowd::note_steps(const Errand& errand, bool served) {
+  const auto met = progress_.extract({&errand.caller, errand.service});
+  const bool counts = errand.key.slice >= 0 && elapsed() < errand.apart;
+  if (served && counts && errand.traffic.kind == Traffic::kVisits)
+    steps_.add(errand.first_byte - errand.due, met ? met.mapped() : Visit::Progress{});
+}
+
 void Crowd::visit(Traffic& traffic, Time due) {
   Errand& errand = open(traffic);
   ask(errand, due);
@@ -220,6 +239,7 @@ void Crowd::visit(Traffic& traffic, Time due) {
   errand.reader.on_over = [this, &errand](std::string_view outcome) {
     const bool dead = errand.traffic.kind == Traffic::kDead;
     const Duration whole = loop_.now() - errand.due;
+    note_steps(errand, outcome.empty());
     if (outcome == (dead ? describe(Fault::kNotFound).name : "")) {
       tally_.succeed(key_now(errand), dead ? whole : errand.first_byte - errand.due, whole);
       if (errand.first_byte - errand.due > Troubles::kSlow) note_trouble(errand, "slow");

@@ -14,6 +14,7 @@ from harness.scenarios import RIG, needs_namespaces, play, report_of, rig
 from rig.checks.timeline import Timeline
 from rig.fabric import Fabric
 from rig.plan import Plan, local_addresses
+from rig.report import time_spent
 from rig.report.blame import Blame
 from rig.report.goals import check_goals, judge_goal
 from rig.report.steadiness import recovery
@@ -114,6 +115,32 @@ def test_a_failure_is_laid_at_its_host_its_guards_and_their_machines():
     assert blame["failed"]["guard"] == {"relay-0 on 3": 5}
     assert blame["failed"]["machine"] == {"0": 5, "3": 5, "1": 3, "4": 3, "2": 2}
     assert blame["slow"]["visits"] == 7 and blame["slow"]["cause"] == {"none of these": 7}
+
+
+def test_the_slowest_visits_steps_are_set_beside_the_typical_ones():
+    quick = [1000, 99, 0, 99 * 300, 99 * 200, 99 * 150, 99 * 340]
+    crowds = [{"steps": [quick]}, {"steps": [quick, [3000, 4, 2, 1200, 8000, 800, 1600]]}, {}]
+    crowds.append({"steps": [quick, [1000, 99, 0, *quick[3:]]]})
+    steps = time_spent.visit_steps(crowds)
+    assert list(steps["typical"].values()) == [0.3, 0.2, 0.15, 0.34, 0]
+    assert list(steps["slowest_1"].values()) == [0.3, 2, 0.2, 0.4, 0.5]
+
+
+def test_a_crowd_that_is_never_ready_is_the_last():
+    ready = {"a": [2, 2, 2], "b": [1, 2, 2], "c": [0, 1, 1]}
+    crowds = [
+        {"node": node, "at_s": at_s, "clients": 2, "ready": count}
+        for node, counts in ready.items()
+        for at_s, count in zip((-20, -10, 0), counts)
+    ]
+    assert time_spent.ready_at(crowds) == {"clients": {"half": 0, "90": math.inf, "last": math.inf}}
+
+
+def test_a_machines_shares_add_up():
+    nodes = {"relay-0": {"cpu_s": 6, "kernel_s": 2, "queued_s": 3}}
+    usage = {"cpu_s": 20, "busy_s": 15, "rig_s": 1, "stolen_s": 2, "disk_s": 1, "packets": 1000}
+    shares = time_spent.shares([usage | {"nodes": nodes}] * 2)
+    assert list(shares.values()) == [0.2, 0.1, 0.05, 0.1, 0.3, 0.05, 0.2, 0.5, 1000, 15000]
 
 
 def requests_failing_in(*bad):
