@@ -2,10 +2,12 @@
 
 #include <fcntl.h>
 #include <sys/prctl.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <csignal>
+#include <fstream>
 #include <thread>
 
 #include "base/error.h"
@@ -18,9 +20,61 @@ namespace {
 constexpr Duration kTimeToStop = 5s;
 constexpr int kCannotRun = 127;
 
+int status_in(const siginfo_t& info) {
+  return info.si_code == CLD_EXITED ? info.si_status : 128 + info.si_status;
+}
+
+// False if there is none. It goes by their folders, since /proc may have other ids than we do.
+bool kill_children() {
+  bool found = false;
+  std::ifstream children("/proc/thread-self/children");
+  for (std::string id; children >> id;) {
+    const FileDescriptor child(open(("/proc/" + id).c_str(), O_DIRECTORY));
+    if (syscall(SYS_pidfd_send_signal, child.get(), SIGKILL, nullptr, 0) == 0) found = true;
+  }
+  return found;
+}
+
+// Passes SIGTERM on to the program, and turns SIGQUIT into SIGKILL. Then it ends as the program
+// did.
+[[noreturn]] void reap(int program, const sigset_t& awaited) {
+  closefrom(STDIN_FILENO);
+  for (;;) {
+    siginfo_t ended{};
+    waitid(P_ALL, 0, &ended, WEXITED | WNOHANG);
+    if (ended.si_pid == program) {
+      while (kill_children()) wait(nullptr);
+      _exit(status_in(ended));
+    }
+    const int number = ended.si_pid == 0 ? sigwaitinfo(&awaited, nullptr) : 0;
+    if (number == SIGTERM || number == SIGQUIT)
+      kill(program, number == SIGTERM ? SIGTERM : SIGKILL);
+  }
+}
+
+// Returns in a new process. This one stays as its reaper, and so inherits all that it leaves
+// running, even in other sessions.
+void fork_from_reaper() {
+  sigset_t awaited;
+  sigemptyset(&awaited);
+  for (const int number : {SIGCHLD, SIGTERM, SIGQUIT}) sigaddset(&awaited, number);
+  pthread_sigmask(SIG_BLOCK, &awaited, nullptr);
+  prctl(PR_SET_CHILD_SUBREAPER, 1);
+  prctl(PR_SET_PDEATHSIG, SIGTERM);
+  const int program = fork();
+  require_in_child(program >= 0, "start a process");
+  if (program > 0) reap(program, awaited);
+}
+
 [[noreturn]] void become(Child::Options& options) {
   const bool foreground = options.kind == Child::Kind::kForeground;
-  if (!foreground) setsid();
+  if (!foreground) {
+    setsid();
+    const int nothing = open("/dev/null", O_RDWR | O_CLOEXEC);
+    dup2(nothing, STDIN_FILENO);
+    dup2(nothing, STDOUT_FILENO);
+  }
+  if (options.kind == Child::Kind::kBackground) fork_from_reaper();
   sigset_t none;
   sigemptyset(&none);
   pthread_sigmask(SIG_SETMASK, &none, nullptr);
@@ -28,11 +82,6 @@ constexpr int kCannotRun = 127;
   std::ignore = std::signal(SIGPIPE, SIG_DFL);
   if (options.prepare) options.prepare();
   if (options.kind != Child::Kind::kDetached) prctl(PR_SET_PDEATHSIG, SIGTERM);
-  if (!foreground) {
-    const int nothing = open("/dev/null", O_RDWR | O_CLOEXEC);
-    dup2(nothing, STDIN_FILENO);
-    dup2(nothing, STDOUT_FILENO);
-  }
   for (const auto& [name, value] : options.environment) {
     setenv(name.c_str(), value.c_str(), 1);  // NOLINT(concurrency-mt-unsafe): there is one thread.
   }
@@ -80,6 +129,12 @@ Child::~Child() {
   for (Duration left = kTimeToStop; left > 0s && !exit_status(); left -= kPause) {
     std::this_thread::sleep_for(kPause);
   }
+  if (kind_ == Kind::kBackground) {
+    signal(SIGQUIT);
+    siginfo_t ignored{};
+    waitid(P_PID, static_cast<id_t>(pid_), &ignored, WEXITED | WNOWAIT);
+  }
+  // The group, for a kernel whose /proc lists no children.
   kill(kind_ == Kind::kForeground ? pid_ : -pid_, SIGKILL);
   waitpid(pid_, nullptr, 0);
 }
@@ -117,7 +172,7 @@ std::optional<int> Child::exit_status() const {
   siginfo_t info{};
   waitid(P_PID, static_cast<id_t>(pid_), &info, WEXITED | WNOHANG | WNOWAIT);
   if (info.si_pid == 0) return std::nullopt;
-  return info.si_code == CLD_EXITED ? info.si_status : 128 + info.si_status;
+  return status_in(info);
 }
 
 }  // namespace lh

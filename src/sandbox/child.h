@@ -21,11 +21,11 @@ FileDescriptor open_terminal();
 class Child {
  public:
   enum class Kind {
-    // In a process group of its own, with no input or output.
+    // In a process group of its own, with no input or output. All that it starts ends with it.
     kBackground,
     // In our place: it has our input, output and terminal.
     kForeground,
-    // As kBackground, but it ends only by itself.
+    // As kBackground, but it and what it starts end only by themselves.
     kDetached,
   };
   struct Options {

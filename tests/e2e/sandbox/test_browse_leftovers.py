@@ -51,6 +51,28 @@ def test_a_window_that_is_killed_leaves_no_history(lab, client, address, number,
     assert other.wait(PATIENCE) == 0 and histories() == 0
 
 
+@pytest.mark.parametrize("confined", [True, False])
+@pytest.mark.parametrize("end", ["exit", "trap '' TERM; kill $(cat $0.pid); sleep 999"])
+def test_a_browsers_helpers_end_before_its_profile_is_erased(lab, client, address, confined, end):
+    """Like a crash reporter, this one leaves the browser's session, and writes in its home."""
+    memory, browser = lab.folder("memory"), lab.folder("bin") / "chromium"
+    browser.write_text(f"""#!/bin/sh
+        setsid -f sh -c 'trap "" TERM
+          while [ ! -e $0.over ]; do mkdir -p ~/reports; touch $0.open; done' $0
+        until [ -e $0.open -a -s $0.pid ]; do sleep 0.1; done
+        {end}""")
+    browser.chmod(0o755)
+    lab.callback(browser.with_suffix(".over").touch)
+    words = ["env", f"XDG_RUNTIME_DIR={memory}", *NO_NAMESPACES * (not confined), BINARY]
+    words += ["browse", address, "--state", client.state, "--browser", browser]
+    window = lab.enter_context(subprocess.Popen([*words, "--allow-unconfined"]))
+    browser.with_suffix(".pid").write_text(str(window.pid))
+    assert window.wait(PATIENCE) == 0
+    browser.with_suffix(".open").unlink()
+    assert client.get(address) == b"hello"
+    assert not any(memory.iterdir()) and not browser.with_suffix(".open").exists()
+
+
 def test_a_browser_is_set_to_ask_where_a_download_goes(lab, client, address):
     """Its own folder for them is erased with the window."""
     home = lab.folder("home")

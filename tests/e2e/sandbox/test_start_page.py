@@ -4,6 +4,7 @@ import os
 import shutil
 import signal
 import tempfile
+from pathlib import Path
 
 import pytest
 from guides.test_guide_visiting import NO_NAMESPACES, script
@@ -20,7 +21,10 @@ pytestmark = [
 
 def launch(lab, *flags, prefix=()):
     windows = Windows(lab)
-    env = os.environ | {"XDG_RUNTIME_DIR": lab.enter_context(tempfile.TemporaryDirectory())}
+    memory = Path(lab.enter_context(tempfile.TemporaryDirectory()))
+    # A site's window outlives the start page's, and erases its own profile once it is closed.
+    lab.callback(eventually, lambda: not any(memory.glob("lanternhouse-*")), "every profile to go")
+    env = os.environ | {"XDG_RUNTIME_DIR": str(memory)}
     lab.enter_context(
         running(*prefix, BINARY, "browse", "--browser", windows.program, *flags, env=env)
     )
