@@ -76,12 +76,33 @@ A frame that skips void records would save the new circuit, but not the queue in
   It is now 48, which is 3 s at 128 kbit/s, and 8 only beside a conversation, or on a second circuit, where 48 failed `Striping.ASlowerSecondCircuitCostsLittle`. The table above is from before this too.
 - **A false alarm cancelled the search** for the circuit that was to replace a clogged one. That search is now its own.
 
+## Until `steady` starts
+
+A peer can measure a window, so the new one told it the release. So did the order of streams, the gentleness beside a chat, a new session beside a backlog, the answer to Purge,
+and what a client still held after it had moved.
+
+| Option | Why not |
+|---|---|
+| Call it a fix of a stall, which waits for no start | Any download shows it, with no fault provoked |
+| Give the new window the old queue of 2 s | The ramp, the least size and the cuts would still differ |
+| **Keep 0.4.1's window and order for a session that begins before the start** | Built: `LegacyWindow`, and about 25 lines that choose it |
+
+`legacy_test.cpp` notes every 50 ms how many cells each end has sent and how many bytes each stream has, in four scenes. Its expected digests come from the same file linked with 0.4.1's libraries, and ours match them.
+
 ## A request with its Open
 
-A request in hand stays back for a round trip if the host has been silent for 10 s. Any payload now counts as its word, where only a greeting or an answer did.
+A request in hand stayed back for a round trip if the host had been silent for 10 s. That was [a fix](bugs/client/first-request-after-host-loss.md): if the host lost power and was replaced, a request that has left
+may have arrived, cannot be sent again, and fails. Nothing that the client can learn tells "never arrived" from "arrived, and then the host died".
 
-To drop the limit for a lone host is one line, and gives 0.36 s for 0.71. But it undoes [a fix](bugs/client/first-request-after-host-loss.md): if that host lost power and was replaced, the request
-may have arrived, cannot be sent again, and fails. Nothing that the client can learn tells "never arrived" from "arrived, and then the host died". Pings on idle sessions would cost several visits' packets for each. So the goal is missed.
+| Option | Why not |
+|---|---|
+| Ping idle sessions | It costs several visits' packets for each |
+| Count on the guard to close a dead host's circuits | It pings only relays. In simulation the session still stood after 115 s. Closing sooner would also cut a host that has only paused |
+| Send it again if the successor began before the request left | The old host may have been alive, and cut off from all but this session |
+| Drop the limit for every request to a lone host | The HTTP proxy would show an error page for a risk that its user never took |
+| **Drop it for a lone host, if the application wrote before its reply** | Built. Such an application has accepted the doubt, as with early data and with Tor |
+
+The word on the host's keys lasts 2 minutes, which bounds both the gain and the risk. A browser's plain requests still take 0.71 s after 10 s of silence.
 
 ## Not cured
 

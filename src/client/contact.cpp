@@ -11,8 +11,7 @@ namespace {
 
 // Between visits that fail to resume. The session itself decides when to give up.
 constexpr Duration kResumePause = 1s;
-// After this much silence the host may have been replaced unnoticed. A request that left with its
-// Open could not then be sent to the new one.
+// After this much silence, another host may have taken the place of a session's own.
 constexpr Duration kTrustedFor = 10s;
 // Between searches for a second circuit, which cannot help if a guard is what is slow.
 constexpr Duration kFirstSearchGap = 5s;
@@ -136,7 +135,7 @@ void Contact::attach(Call& call, std::unique_ptr<Pipe> pipe, ByteSpan to_socket,
 void Contact::met(Meeting& meeting) {
   const wire::Greeted verdict = meeting.established.greeting.verdict;
   const std::uint16_t port = meeting.established.port;
-  greeted_ = now();
+  confirmed_ = now();
   instance_ = visit_->instance();
   const Fetched& descriptor = *visit_->descriptor();
   home_ = own_part(descriptor, instance_);
@@ -276,7 +275,7 @@ void Contact::seek_second_circuit() {
 
 // Relays drop what they hold for a circuit that closes.
 void Contact::leave_clogged_circuit() {
-  if (leaving_visit_ || !visits_.origin().roster().has_started(Capability::kSteady)) return;
+  if (leaving_visit_) return;
   tunnel_->allow_purges();
   second_visit_.reset();
   leaving_visit_ = revisit(Visit::Run::kDraining);
@@ -328,13 +327,19 @@ Bytes Contact::request_of(const Call& call) const {
   return call.early_bytes && keys_.confirmed() ? call.early_bytes() : Bytes();
 }
 
+// A request that has left can go to no other host, should this one have been lost unnoticed.
+bool Contact::may_send_with_open(const Call& call) const {
+  if (resuming_ || shares_) return false;
+  if (tunnel_->is_legacy()) return now() < confirmed_ + kTrustedFor;
+  return (call.writes_ahead && !has_others_) ||
+         now() < tunnel_->last_heard().value_or(confirmed_) + kTrustedFor;
+}
+
 void Contact::serve(Call& call) {
   if (!tunnel_->accepts_streams()) return strand(call);
   const std::uint16_t port = call.destination_.port;
   if (visits_.quick_connect() && open_port_ == port && !resuming_) return confirm(call);
-  const Duration silence = now() - tunnel_->last_heard().value_or(greeted_);
-  const bool trusted = !resuming_ && !shares_ && silence < kTrustedFor;
-  const Bytes request = trusted ? request_of(call) : Bytes();
+  const Bytes request = may_send_with_open(call) ? request_of(call) : Bytes();
   if (!request.empty()) return open(call, request);
   has_others_ ? ask(call) : open(call, {});
 }
@@ -347,6 +352,7 @@ void Contact::ask(Call& call) {
 }
 
 void Contact::answered(bool promised) {
+  confirmed_ = now();
   Call* const call = asking_.front();
   asking_.pop_front();
   if (call == nullptr) return;
@@ -368,6 +374,7 @@ void Contact::open(Call& call, ByteSpan request) {
 void Contact::opened(Call& call, OpenOutcome outcome) {
   open_port_.reset();
   if (outcome == OpenOutcome::kConfirmed) {
+    confirmed_ = now();
     open_port_ = call.destination_.port;
     return confirm(call);
   }

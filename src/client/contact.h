@@ -50,6 +50,7 @@ class Contact {
   void resume(Visit::Run if_draining);
   std::unique_ptr<Visit> revisit(Visit::Run if_draining);
   Bytes request_of(const Call& call) const;
+  bool may_send_with_open(const Call& call) const;
   Fetched way_back() const;
   void resume_failed(const Failure& failure, Visit::Run if_draining);
   void stop_resuming();
@@ -99,7 +100,8 @@ class Contact {
   std::shared_ptr<EarlyData> early_;
   // The port that the host last said was open.
   std::optional<std::uint16_t> open_port_;
-  Time greeted_{};
+  // When the host last greeted, answered an Ask or confirmed an Open.
+  Time confirmed_{};
   std::size_t calls_taken_ = 0;
   bool resuming_ = false;
   bool over_ = false;

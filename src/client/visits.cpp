@@ -272,11 +272,13 @@ std::shared_ptr<Offered> Visits::offered_to(const Visitor& visitor, bool resumin
 std::unique_ptr<ClientTunnel> Visits::open_session(const ServiceKey& service, Meeting& meeting) {
   // A session doubles its guess before it resumes, which is allowance enough for a crowd's queues.
   const Colour colour = other(colour_of(service));
-  const Duration guess = origin_.roster().has_started(Capability::kSteady)
-                             ? origin_.measured_patience(colour, kToService)
-                             : origin_.patience(colour, kToService);
-  return std::make_unique<ClientTunnel>(origin_.loop(), budget_, std::move(meeting.circuit),
-                                        std::move(meeting.established), guess);
+  const bool is_steady = origin_.roster().has_started(Capability::kSteady);
+  const Duration guess = is_steady ? origin_.measured_patience(colour, kToService)
+                                   : origin_.patience(colour, kToService);
+  auto tunnel = std::make_unique<ClientTunnel>(origin_.loop(), budget_, std::move(meeting.circuit),
+                                               std::move(meeting.established), guess);
+  if (!is_steady) tunnel->act_as_legacy();
+  return tunnel;
 }
 
 std::optional<HostKey> Visits::proven_key(const Visitor& visitor, const wire::KeyProof& proof,

@@ -80,6 +80,7 @@ Service::Service(HostCommons& commons, const Identity& identity, const ServiceCo
   };
   points_.on_change = [this] { follow_points(); };
   points_.has_streams = [this] { return sessions_.has_streams(); };
+  sessions_.is_steady = [this] { return origin_.roster().has_started(Capability::kSteady); };
   sessions_.keys_for = [this](Period period) {
     return proof_keys_.find(identity_, origin_.roster(), period);
   };

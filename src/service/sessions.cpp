@@ -215,6 +215,7 @@ HostTunnel* Sessions::begin(const Promise& promise) {
   session.client = client;
   session.alias = commons_.servers.commons->claim_alias(random_);
   session.tunnel = std::make_unique<HostTunnel>(loop_, budget_, greeting);
+  if (!is_steady()) session.tunnel->act_as_legacy();
   session.tunnel->prover.greetings = greetings;
   session.tunnel->prover.keys_for = std::ref(keys_for);
   session.tunnel->on_open = [this, &session](wire::StreamId stream, std::uint16_t wanted) {

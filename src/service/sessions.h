@@ -108,6 +108,8 @@ class Sessions {
 
   // Each connection to a backend goes through this.
   std::function<std::unique_ptr<Pipe>(std::unique_ptr<Pipe>)> guard = std::identity();
+  // Whether Capability::kSteady has started.
+  std::function<bool()> is_steady = [] { return false; };
   // See KeyProver::keys_for.
   std::function<const Delegation*(Period)> keys_for = [](Period /*period*/) { return nullptr; };
   // Whether another host is well, and so could take over.

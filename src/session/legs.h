@@ -6,6 +6,7 @@
 
 #include "crypto/cipher.h"
 #include "session/carrier.h"
+#include "session/legacy_window.h"
 #include "session/send_window.h"
 #include "session/striping.h"
 
@@ -41,10 +42,12 @@ class Legs {
   struct Striped {
     std::unique_ptr<Leg> leg;
     Stripe stripe;
+    std::optional<LegacyWindow> legacy;
 
     // Under its window.
     std::size_t room() const {
-      return leg->window.size() - std::min(leg->window.size(), stripe.in_flight());
+      const std::size_t size = legacy ? legacy->size() : leg->window.size();
+      return size - std::min(size, stripe.in_flight());
     }
   };
   // The older comes first.

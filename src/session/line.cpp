@@ -86,7 +86,7 @@ void Line::start_window(Leg& leg, SendWindow window) const {
 void Line::move_to(std::unique_ptr<Carrier> carrier, CipherPair ciphers) {
   if (over()) return;
   ++epoch_;
-  if (ahead_) ahead_->clear();
+  if (ahead_ && !legacy_) ahead_->clear();
   use(make_leg(std::move(carrier), std::move(ciphers)));
   // The host moves on the first payload, and its answer proves the circuit.
   send(wire::frame::Ping{});
@@ -132,6 +132,7 @@ void Line::send_again() {
   outbox_.rewind();
   timed_.reset();
   legs_.first()->window.forget_flight(legs_.first()->sent);
+  if (legacy_) legacy_->forget_flight();
   due_ = true;
 }
 
@@ -157,6 +158,8 @@ void Line::use_too(std::unique_ptr<Leg> leg) {
   legs_.use_too(Stripe(round_trip_.least(), first.sent, outbox_.first_number(),
                        outbox_.next_number(), scheduler_.now()),
                 {std::move(leg), Stripe(round_trip_.least())});
+  if (!legacy_) return;
+  for (Legs::Striped& each : *legs_.pair()) each.legacy.emplace(kLongQueue);
 }
 
 void Line::drop(const Leg& leg) {
@@ -220,8 +223,21 @@ bool Line::acknowledge(std::uint32_t received) {
   if (freed == 0) return true;
   moved_ += freed;
   if (slow_start_) *slow_start_ += freed;
+  if (legacy_) legacy_->acknowledged(now, freed, round_trip_.least());
   Leg& leg = *legs_.first();
   if (legs_.pair() == nullptr) leg.window.acknowledged(now, leg.sent - outbox_.in_flight());
+  return true;
+}
+
+bool Line::acknowledge_stripe(Leg& leg, std::uint32_t count) {
+  Legs::Pair* pair = legs_.pair();
+  if (pair == nullptr) return true;
+  auto& [own, stripe, legacy] = pair->front().leg.get() == &leg ? pair->front() : pair->back();
+  const Time now = scheduler_.now();
+  const std::size_t in_flight = stripe.in_flight();
+  if (!stripe.arrived(count, now)) return false;
+  own->window.acknowledged(now, count);
+  if (legacy) legacy->acknowledged(now, in_flight - stripe.in_flight(), round_trip_.least());
   return true;
 }
 
@@ -233,14 +249,8 @@ bool Line::accept(Leg& leg, const wire::SessionHeader& header, ByteSpan frames) 
   }
   if (header.epoch != epoch_ || !acknowledge(header.received)) return false;
   if (header.kind == Kind::kAck) return header.number == 0 && all_zero(frames);
-  if (header.kind == Kind::kStripeAck) {
-    Stripe* stripe = legs_.stripe_of(leg);
-    if (!all_zero(frames)) return false;
-    if (stripe == nullptr) return true;
-    if (!stripe->arrived(header.number, scheduler_.now())) return false;
-    leg.window.acknowledged(scheduler_.now(), header.number);
-    return true;
-  }
+  if (header.kind == Kind::kStripeAck)
+    return all_zero(frames) && acknowledge_stripe(leg, header.number);
 
   ++leg.received, ++leg.carried;
   if (++leg.unanswered == 1) {
@@ -301,10 +311,14 @@ std::size_t Line::most_held() const {
 }
 
 std::size_t Line::room(Lane lane) const {
+  const std::size_t memory = outbox_.room();
+  if (legacy_) {
+    const bool has_room = legs_.pair() != nullptr || outbox_.size() < legacy_->size();
+    return memory > 0 && has_room ? std::max(memory, kLeastRead) : 0;
+  }
   const std::size_t most = most_held();
   const std::size_t more = lane == Lane::kQuiet ? std::max(most / 4, kFirstFlight) : 0;
   // When memory is short, a share may be less than a record.
-  const std::size_t memory = outbox_.room();
   return std::min(memory > 0 ? memory + wire::kRecordSize : 0, outbox_.data_that_fits(most + more));
 }
 
@@ -326,8 +340,8 @@ Leg* Line::leg_for_record() {
   const auto rank = [now = scheduler_.now()](const Legs::Striped& it) {
     return std::tuple(it.room() == 0, !it.leg->carrier->writable(), it.stripe.delay(now));
   };
-  Leg* best = (rank(second) < rank(first) ? second : first).leg.get();
-  return best->carrier->writable() ? best : nullptr;
+  const Legs::Striped& best = rank(second) < rank(first) ? second : first;
+  return best.leg->carrier->writable() && (!legacy_ || best.room() > 0) ? best.leg.get() : nullptr;
 }
 
 void Line::transmit(bool more) {
@@ -337,6 +351,7 @@ void Line::transmit(bool more) {
   send_queued(more);
   if (repeats) legs_.for_each([](Leg& leg) { leg.window.forget_flight(leg.sent); });
   if (more) return;
+  if (legacy_) legacy_->sent(scheduler_.now(), outbox_.in_flight());
   if (Legs::Pair* pair = legs_.pair()) repeat_late(*pair);
   legs_.for_each([this](Leg& leg) {
     const Stripe* stripe = legs_.stripe_of(leg);
@@ -373,6 +388,7 @@ void Line::repeat_late(Legs::Pair& pair) {
       if (!number) break;
       if (Outbox::Record* record = outbox_.find(*number)) send_record(*one.leg, *number, *record);
     }
+    if (one.legacy) one.legacy->sent(now, one.stripe.in_flight());
   }
   if (!outbox_.empty() && !late_.running()) late_.start(kLongQueue / 2, [this] { owner_.wake(); });
 }
@@ -455,6 +471,7 @@ void Line::keep_quicker() {
 void Line::suspect() {
   // An answer that comes after all has timed an outage, and not the path.
   timed_.reset();
+  if (legacy_) legacy_->forget_flight();
   if (connected()) legs_.first()->carrier->suspect();
 }
 

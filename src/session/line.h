@@ -12,6 +12,9 @@ inline constexpr Duration kAckDelay = 25ms;
 // On a fast stream, acknowledgements and credit wait this long for each other.
 inline constexpr Duration kBusyAckDelay = 4ms;
 
+// Reads are small on a slow circuit, where a large one would hold up the other streams.
+inline constexpr std::size_t kLeastRead = 4 << 10;
+
 enum class Lane : std::uint8_t { kQuiet, kBulk };
 
 // Delivers records in order and exactly once, over one circuit after another. Each circuit has its
@@ -49,8 +52,11 @@ class Line {
   // The host keeps a few of these, and follows the client to the one that it speaks on.
   void offer(std::unique_ptr<Carrier> carrier, CipherPair ciphers);
 
+  // Before its first turn. It then sends as 0.4.1 does, and purges nothing.
+  void use_legacy_window() { legacy_.emplace(2s); }
+  bool is_legacy() const { return legacy_.has_value(); }
   // For a host whose client has sent wire::kPurgeKind.
-  void allow_purges() { purges_ = true; }
+  void allow_purges() { purges_ = !legacy_; }
 
   // For a client, before its first turn. The host may already have all that is queued, as record 0.
   void count_as_sent();
@@ -116,6 +122,7 @@ class Line {
   void receive(Leg& leg, MutableBytes payload);
   bool acknowledge(std::uint32_t received);
   bool accept(Leg& leg, const wire::SessionHeader& header, ByteSpan frames);
+  bool acknowledge_stripe(Leg& leg, std::uint32_t count);
   bool take_in_order(ByteSpan frames);
   void send_within(Duration delay);
   void send_queued(bool more);
@@ -153,6 +160,7 @@ class Line {
   RoundTrip round_trip_;
   // The window of the next circuit.
   std::size_t guess_ = SendWindow::kGuess;
+  std::optional<LegacyWindow> legacy_;
   bool gentle_ = false;
   bool purges_ = false;
   std::optional<Time> last_move_;

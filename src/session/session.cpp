@@ -6,8 +6,6 @@
 namespace lh::session {
 namespace {
 
-// Reads are small on a slow circuit, where a large one would hold up the other streams.
-constexpr std::size_t kLeastRead = 4 << 10;
 constexpr std::size_t kMostRead = 64 << 10;
 constexpr Duration kQuickRead = 10ms;
 constexpr int kReadsInATurn = 16;
@@ -93,7 +91,8 @@ bool Session::accepts_streams() const {
 
 // A path that is silent is the watchdog's to judge.
 bool Session::is_backlogged() const {
-  return line_.overdue() > kBacklog && last_heard() > scheduler_.now() - kBacklog;
+  return !line_.is_legacy() && line_.overdue() > kBacklog &&
+         last_heard() > scheduler_.now() - kBacklog;
 }
 
 wire::StreamId Session::open(std::uint16_t port, ByteSpan already_read, OpenDone done) {
@@ -227,7 +226,11 @@ void Session::wants_to_deliver(wire::StreamId id) {
 }
 
 void Session::wants_to_collect(wire::StreamId id, Lane lane) {
-  (lane == Lane::kQuiet ? quiet_ : bulk_).push_back(id);
+  if (line_.is_legacy() && lane == Lane::kQuiet) {
+    bulk_.push_front(id);
+  } else {
+    (lane == Lane::kQuiet ? quiet_ : bulk_).push_back(id);
+  }
   wake();
 }
 

@@ -37,6 +37,8 @@ class Session final : private Line::Owner, private Stream::Owner {
   Callback<const wire::UnknownKind&> on_skippable;
   std::function<bool(const wire::frame::Ask&)> promise;
 
+  void act_as_legacy() { line_.use_legacy_window(); }
+  bool is_legacy() const { return line_.is_legacy(); }
   void attach(wire::StreamId id, std::unique_ptr<Pipe> pipe, ByteSpan to_pipe = {},
               ByteSpan already_read = {});
   void reset(wire::StreamId id);

@@ -215,7 +215,8 @@ void Stream::read_once(MutableBytes scratch) {
     credit_ -= read.size;
     line_.send_data(id_, scratch.first(read.size));
     splice_.moved(kNear, read.size);
-    const bool has_drained = read.size < scratch.size();
+    // A legacy line knows no conversations, and puts every stream that it has read last.
+    const bool has_drained = read.size < scratch.size() && !line_.is_legacy();
     if (read.size >= wire::kRecordSize) {
       short_reads_ = 0;
     } else if (has_drained && short_reads_ < kConversation) {

@@ -54,6 +54,9 @@ Tunnel::Tunnel(std::unique_ptr<Session> session, const wire::Greeting& greeting)
 
 Tunnel::~Tunnel() = default;
 
+void Tunnel::act_as_legacy() { session_->act_as_legacy(); }
+bool Tunnel::is_legacy() const { return session_->is_legacy(); }
+
 void Tunnel::attach(wire::StreamId stream, std::unique_ptr<Socket> socket, ByteSpan to_socket,
                     ByteSpan already_read) {
   attach(stream, pipe_of(std::move(socket)), to_socket, already_read);

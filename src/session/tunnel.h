@@ -30,6 +30,11 @@ class Tunnel {
   // It is over and holds no socket: destroy it. Nothing follows.
   Callback<> on_ended;
 
+  // Call it first, unless `steady` has started. For all its life the session then sends as 0.4.1
+  // does, or its peer could tell the release.
+  void act_as_legacy();
+  bool is_legacy() const;
+
   // Joins a stream to its socket, or resets the socket if the stream is gone. `to_socket` is
   // written ahead of the stream's bytes: a proxy's reply, or a PROXY header. `already_read` came
   // from the socket, and is at most 64 KiB. On a host, this confirms the stream.
