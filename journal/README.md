@@ -51,6 +51,7 @@ and what went wrong. Today's figures are under `docs/`.
 | [shared-window](shared-window.md) | How TCP's repeats kept a large network down, and one window across links |
 | [silent-relays](silent-relays.md) | Noticing a relay that has gone silent |
 | [late-signals](late-signals.md) | A hop that says its next link is late, one owner of hedges, and replacing a slow point |
+| [late-marks](late-marks.md) | The authorities' mark on a relay that keeps being late, and when a guard can safely have one |
 | [pin-health](pin-health.md) | One judge of each guard and vanguard, and leaving a late one without a leak |
 
 ## The roster and the directory

@@ -89,6 +89,7 @@ class Authority::Parts final : Council::World {
   std::vector<wire::CapacityStep> capacities() override {
     return scanner_ ? scanner_->steps() : std::vector<wire::CapacityStep>();
   }
+  wire::LateMarkChanges late_marks() override { return census_.late_marks(); }
 
   void listen(const Options& options);
   void listen_as(const AuthorityCard& card);

@@ -82,6 +82,7 @@ Census::Census(Scheduler& scheduler, RosterView& view, Probe probe)
       view_(view),
       probe_(std::move(probe)),
       started_(scheduler.now()),
+      late_(scheduler),
       seats_(scheduler),
       restarts_(scheduler) {}
 
@@ -102,10 +103,11 @@ void Census::enrol(const wire::Description& description) {
 void Census::beat(const NodeId& id, const wire::Beat& beat) {
   const auto found = relays_.find(id);
   if (found == relays_.end()) return;
+  const RelayInfo* listed = view_->find(id);
+  if (listed != nullptr) late_.hear(*listed, beat, scheduler_.now() - found->second.heard);
   hear(found->second);
   found->second.load = beat.extensions.get<wire::LoadReport>();
   const auto has_it = [&](const RingPtr& ring) { return ring->has(id); };
-  const RelayInfo* listed = view_->find(id);
   // A top-up may make any directory an heir.
   if ((listed != nullptr && listed->directory) || std::ranges::any_of(view_->rings(), has_it))
     seats_.hear(id, beat);
@@ -263,6 +265,10 @@ std::vector<wire::Wish> Census::wishes(std::span<const wire::Motion> motions) {
   std::ranges::sort(wishes);
   wishes.erase(std::unique(wishes.begin(), wishes.end()), wishes.end());
   return wishes;
+}
+
+wire::LateMarkChanges Census::late_marks() {
+  return late_.changes(view_.current(), !slow_ && !doubts_itself());
 }
 
 // After a cut, all that shares a relay's line has its own repairs to make. If the network's traffic

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "authority/late_relays.h"
 #include "authority/network_load.h"
 #include "authority/restart_pacer.h"
 #include "authority/seat_repair.h"
@@ -30,6 +31,7 @@ class Census {
   // With `motions`: in ascending order, and at most wire::kMostWishes. It also starts the probes
   // that are due, so it must be called every second or so.
   std::vector<wire::Wish> wishes(std::span<const wire::Motion> motions);
+  wire::LateMarkChanges late_marks();
   // Whether it misses over a third of the relays, and so marks none down.
   bool doubts_itself() const;
   // Whether it misses that relay, though it marks none down for now.
@@ -82,6 +84,7 @@ class Census {
   std::map<NodeId, Watched> relays_;
   // Relays that are still marked down, and when each could first have been listed again.
   std::map<NodeId, Time> back_since_;
+  LateRelays late_;
   SeatRepair seats_;
   RestartPacer restarts_;
   std::size_t probes_ = 0;

@@ -5,6 +5,7 @@
 #include <bit>
 #include <utility>
 
+#include "authority/decide.h"
 #include "feed/enrolment.h"
 #include "wire/codec.h"
 
@@ -373,11 +374,14 @@ void Council::report(bool needed) {
     return swap != nullptr && obstacle(*swap);
   });
   const wire::SignedReport* sent = reports_->from(*self_);
-  const bool wanted = needed || !wishes.empty() || view_->state().draw;
+  const wire::LateMarkChanges marks = world_.late_marks();
+  const bool wanted = needed || !wishes.empty() || !marks.places.empty() || view_->state().draw;
   const bool outdated = sent == nullptr || scheduler_.now() >= reported_at_ + kReportLife;
-  if (!(wanted && outdated) && (sent == nullptr || sent->report.wishes == wishes)) return;
+  const bool is_news = sent != nullptr && (sent->report.wishes != wishes ||
+                                           late_marks_in(sent->report).places != marks.places);
+  if (!(wanted && outdated) && !is_news) return;
   const auto own = write_report(view_.chain(), key_, *self_, view_.wall(), std::move(wishes),
-                                world_.capacities());
+                                world_.capacities(), marks);
   reports_->add_own(own);
   reported_at_ = scheduler_.now();
   reports_changed_ = true;

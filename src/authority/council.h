@@ -29,6 +29,7 @@ class Council final : Agreement::Host {
     virtual std::vector<wire::Wish> wishes() = 0;
     // As in a wire::Report.
     virtual std::vector<wire::CapacityStep> capacities() { return {}; }
+    virtual wire::LateMarkChanges late_marks() { return {}; }
   };
 
   struct Colleague {

@@ -1,12 +1,14 @@
 #include "authority/decide.h"
 
 #include <map>
+#include <set>
 
 #include "authority/capacity_steps.h"
 #include "authority/listing.h"
 #include "base/callback.h"
 #include "roster/classes.h"
 #include "roster/edit.h"
+#include "roster/late_marks.h"
 #include "roster/network_file.h"
 #include "roster/parameters.h"
 #include "wire/codec.h"
@@ -135,6 +137,7 @@ class Drafter {
       std::visit([this](const auto& held) { grant(held); }, wish);
     }
     weigh_relays();
+    mark_late_relays();
     drop_rings();
     remove_members();
     replace_seats();
@@ -201,6 +204,21 @@ class Drafter {
       if (capacity && relay.up() && (capacity != relay.capacity || !relay.measured)) {
         make(as_measured(state(), relay, *capacity));
       }
+    }
+  }
+
+  void mark_late_relays() {
+    if (!has_started(state(), Capability::kSteady, state().time)) return;
+    std::map<wire::Place, std::size_t> tally;
+    for (const auto& [index, report, signature] : reports_) {
+      const std::vector<wire::Place> places = late_marks_in(report).places;
+      for (const wire::Place place : std::set(places.begin(), places.end())) ++tally[place];
+    }
+    for (const auto& [place, count] : tally) {
+      if (count < quorum_of(roster_.authorities().size()) || place >= roster_.relays().size())
+        continue;
+      const RelayInfo& relay = *find_by_id(state().relays, roster_.relays()[place].id);
+      make(with_late_mark(relay, !is_late(relay)));
     }
   }
 
@@ -341,6 +359,10 @@ class Drafter {
 }  // namespace
 
 Decision decide(const Roster& roster, Reports reports) { return Drafter(roster, reports).run(); }
+
+wire::LateMarkChanges late_marks_in(const wire::Report& report) {
+  return report.extensions.get<wire::LateMarkChanges>().value_or(wire::LateMarkChanges{});
+}
 
 WallTime time_of_entry(const Roster& roster, std::vector<WallTime> clocks) {
   std::ranges::sort(clocks);

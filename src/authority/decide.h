@@ -2,6 +2,7 @@
 
 #include "roster/roster.h"
 #include "wire/agreement.h"
+#include "wire/late_marks.h"
 
 namespace lh {
 
@@ -16,6 +17,8 @@ struct Decision {
 // The time is the median of the clocks, and a wish is granted only if a quorum holds it. So one
 // authority can neither move the time nor change a line, and an even split changes nothing.
 Decision decide(const Roster& roster, std::span<const wire::SignedReport> reports);
+// None if they are missing or malformed, since 0.4.1 takes such a report as valid.
+wire::LateMarkChanges late_marks_in(const wire::Report& report);
 WallTime time_of_entry(const Roster& roster, std::vector<WallTime> clocks);
 
 // Whether a motion would change anything.

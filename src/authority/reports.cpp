@@ -23,7 +23,8 @@ Digest share_for(const Chain& chain, const NodeKey& key, Height height) {
 
 wire::SignedReport write_report(const Chain& chain, const NodeKey& key, std::size_t self,
                                 WallTime clock, std::vector<wire::Wish> wishes,
-                                std::vector<wire::CapacityStep> capacities) {
+                                std::vector<wire::CapacityStep> capacities,
+                                const wire::LateMarkChanges& marks) {
   const RosterState& state = chain.roster()->state();
   const Height height = state.height + 1;
   wire::Report report{.height = height,
@@ -31,6 +32,7 @@ wire::SignedReport write_report(const Chain& chain, const NodeKey& key, std::siz
                       .commitment = commitment_to(key.public_key(), share_for(chain, key, height)),
                       .wishes = std::move(wishes),
                       .capacities = std::move(capacities)};
+  if (!marks.places.empty()) report.extensions.set(marks);
   if (state.draw) report.share = share_for(chain, key, state.draw->height);
   const Signature signature = key.sign(kLabel, signed_part(chain, wire::encode(report)).bytes);
   return {static_cast<std::uint8_t>(self), std::move(report), signature};

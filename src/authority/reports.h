@@ -4,6 +4,7 @@
 
 #include "roster/chain.h"
 #include "wire/agreement.h"
+#include "wire/late_marks.h"
 
 namespace lh {
 
@@ -11,7 +12,8 @@ namespace lh {
 // key and the height, so losing a disk loses no share.
 wire::SignedReport write_report(const Chain& chain, const NodeKey& key, std::size_t self,
                                 WallTime clock, std::vector<wire::Wish> wishes,
-                                std::vector<wire::CapacityStep> capacities = {});
+                                std::vector<wire::CapacityStep> capacities = {},
+                                const wire::LateMarkChanges& marks = {});
 
 // The latest report of each authority for one height, and the entries that values make.
 class Reports {

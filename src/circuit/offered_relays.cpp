@@ -1,11 +1,13 @@
 #include "circuit/offered_relays.h"
 
+#include "roster/late_marks.h"
+
 namespace lh {
 
 const RelayInfo* OfferedRelays::again(const Roster& roster, const NodeId& unwanted) {
   std::erase_if(relays_, [&](const NodeId& id) {
     const RelayInfo* relay = roster.find(id);
-    return relay == nullptr || !usable(*relay, purpose_);
+    return relay == nullptr || !usable(*relay, purpose_) || is_late(*relay);
   });
   if (relays_.size() < most_) return nullptr;
   return roster.find(relays_.at(relays_.front() == unwanted ? 1 : 0));

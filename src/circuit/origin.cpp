@@ -9,6 +9,7 @@
 #include "guard/path.h"
 #include "guard/pins_file.h"
 #include "roster/classes.h"
+#include "roster/late_marks.h"
 #include "wire/codec.h"
 #include "wire/stored.h"
 
@@ -129,6 +130,7 @@ Origin::Origin(Loop& loop, Options options)
     };
     context.on_middle_timed = [this, colour](Duration taken) { on_middle_timed(colour, taken); };
   }
+  choice_.is_marked_late = [this](const NodeId& pin) { return is_late(settled(), pin); };
   choice_.on_changed = review_soon;
   health_.on_changed = review_soon;
   guards_.on_returned = [this](const NodeId& guard) {

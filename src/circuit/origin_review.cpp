@@ -6,11 +6,21 @@
 #include "guard/reach.h"
 #include "roster/classes.h"
 #include "roster/format1.h"
+#include "roster/late_marks.h"
 #include "roster/rulings.h"
 #include "wire/codec.h"
 #include "wire/stored.h"
 
 namespace lh {
+namespace {
+
+// A host's circuit to a point would keep it for hours, and no visitor can see which point that is.
+bool has_late_middle(const Roster& settled, const std::vector<NodeId>& path) {
+  const RelayInfo* before_last = settled.find(path[path.size() - 2]);
+  return before_last != nullptr && usable(*before_last, Purpose::kMiddle) && is_late(*before_last);
+}
+
+}  // namespace
 
 bool Origin::are_pins_sound(Colour colour, const std::vector<NodeId>& path) const {
   const RelayInfo* vanguard = roster_->find(path[1]);
@@ -23,7 +33,7 @@ bool Origin::is_sound(Colour colour, const Circuit& circuit) const {
   const auto& path = circuit.path();
   const RelayInfo* end = settled().find(path.back());
   return are_pins_sound(colour, path) && settled().up(path[2]) && end != nullptr &&
-         usable(*end, Purpose::kMiddle);
+         usable(*end, Purpose::kMiddle) && !is_late(*end);
 }
 
 Pins::Needs Origin::needs() const {
@@ -62,7 +72,8 @@ void Origin::revise() {
     for (Circuit* circuit : context.followers) {
       const std::vector<NodeId>& path = circuit->path();
       if (choice_.stood_in_for(path[0]) || guards_.is_given_up(path[0]) ||
-          (context.is_steady() && choice_.avoids({path[0], path[1]}))) {
+          (context.is_steady() && choice_.avoids({path[0], path[1]})) ||
+          has_late_middle(settled(), path)) {
         circuit->abandon();
       }
     }

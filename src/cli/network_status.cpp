@@ -77,11 +77,12 @@ std::string relay_lines(const Json& answer, bool each) {
   if (!each) return text;
   for (const Json& row : relays) {
     const std::string family = row.at("family");
+    const char* state = !row.at("up") ? "DOWN" : row.value("late", false) ? "LATE" : "up";
     text +=
-        fmt::format("  {}  {:<4} {:<7} {:>7} kB/s {:<5} {}  {}{}{}\n", row.value("id", ""),
-                    row.at("up") ? "up" : "DOWN", row.value("version", ""), row.value("weight", 0),
-                    row.value("colour", ""), joined(row.at("addresses")), joined(row.at("roles")),
-                    rates_text(row), family.empty() ? "" : "  family " + family);
+        fmt::format("  {}  {:<4} {:<7} {:>7} kB/s {:<5} {}  {}{}{}\n", row.value("id", ""), state,
+                    row.value("version", ""), row.value("weight", 0), row.value("colour", ""),
+                    joined(row.at("addresses")), joined(row.at("roles")), rates_text(row),
+                    family.empty() ? "" : "  family " + family);
     if (const std::string contact = row.value("contact", ""); !contact.empty())
       text += "    " + contact + "\n";
   }

@@ -24,7 +24,8 @@ void record(PointEvidence& evidence, Setback setback, Time now) {
 
 }  // namespace
 
-bool Points::replace(Tiers tiers, const std::optional<InstanceId>& last, Random& random) {
+bool Points::replace(Tiers tiers, const std::optional<InstanceId>& last, Random& random,
+                     const std::function<bool(const NodeId&)>& is_late) {
   std::vector<Point> next;
   bool any_new = false;
   for (std::size_t tier = 0; tier < tiers.size(); ++tier) {
@@ -33,6 +34,8 @@ bool Points::replace(Tiers tiers, const std::optional<InstanceId>& last, Random&
     std::ranges::stable_partition(tiers[tier], [&](const auto& one) { return one.id != last; });
     for (Instance& instance : tiers[tier]) {
       std::ranges::shuffle(instance.points, random);
+      std::ranges::stable_partition(instance.points,
+                                    [&](const auto& it) { return !is_late(it.relay); });
       for (const ListedPoint& point : instance.points) {
         Point* known = find(point);
         any_new = any_new || known == nullptr;

@@ -17,8 +17,9 @@ class Points {
   using Tiers = std::vector<std::vector<Instance>>;
 
   // Takes a descriptor's list, and keeps what is known of those that stay. True if any is new.
-  // `last` is tried after the others of its tier.
-  bool replace(Tiers tiers, const std::optional<InstanceId>& last, Random& random);
+  // `last` is tried after the others of its tier, and a late point after its instance's others.
+  bool replace(Tiers tiers, const std::optional<InstanceId>& last, Random& random,
+               const std::function<bool(const NodeId&)>& is_late);
   bool lists(const ListedPoint& point) const;
   std::vector<PointEvidence> evidence() const;
 

@@ -220,7 +220,9 @@ void Visit::adopt(const Fetched& descriptor) {
   if (descriptor_ && descriptor_->signer != descriptor.signer) ride_.reset();
   const bool first = !std::exchange(descriptor_, descriptor);
   if (descriptor.contents() != nullptr && !progress_.found) progress_.found = elapsed();
-  const bool any_new = points_.replace(instances_in(descriptor), aim_.last, random_);
+  const bool any_new =
+      points_.replace(instances_in(descriptor), aim_.last, random_,
+                      [this](const NodeId& relay) { return port_->is_late(relay); });
   std::erase_if(tries_, [&](const Try& entry) { return !points_.lists(entry.point); });
   ride_timer_.stop();
   if (ride_ && ride_->board(descriptor) && first) {

@@ -37,6 +37,8 @@ class VisitPort {
   virtual bool strained() = 0;
   // Whether the roster has been without that relay for longer than any lease lasts.
   virtual bool has_left(const NodeId& relay) = 0;
+  // Whether the roster marks it late.
+  virtual bool is_late(const NodeId& /*relay*/) { return false; }
 
   // The newest descriptor that this identity has seen, unless it has expired.
   virtual std::optional<Fetched> cached() = 0;

@@ -10,6 +10,7 @@
 #include "crypto/address.h"
 #include "directory/instances.h"
 #include "directory/point_seats.h"
+#include "roster/late_marks.h"
 #include "roster/view.h"
 #include "session/key_proof.h"
 #include "wire/codec.h"
@@ -90,6 +91,9 @@ class Visits::Port final : public VisitPort {
     const WallTime long_ago = visits_.origin_.roster().now() -
                               std::chrono::ceil<std::chrono::seconds>(wire::kLongestLease);
     return listed == nullptr || (listed->down_since && *listed->down_since < long_ago);
+  }
+  bool is_late(const NodeId& relay) override {
+    return lh::is_late(visits_.origin_.settled(), relay);
   }
 
   void await_turn(Task begin) override {
@@ -303,7 +307,8 @@ std::optional<Lookup::Request::First> Visits::seat_for_ride(const ServiceKey& se
   const auto seating = key ? rings.locate(ring, *key) : std::nullopt;
   if (!seating) return std::nullopt;
   auto seats = point_seats(*seating, *key, origin_.settled());
-  std::erase_if(seats, [&](const NodeId& seat) { return rings.is_down(seat); });
+  std::erase_if(seats,
+                [&](const NodeId& seat) { return rings.is_down(seat) || rings.is_late(seat); });
   if (seats.empty()) return std::nullopt;
   return Lookup::Request::First{{ring, *key}, seats[origin_.random().below(seats.size())]};
 }

@@ -10,6 +10,7 @@
 #include "daemon/motions.h"
 #include "feed/enrolment.h"
 #include "roster/classes.h"
+#include "roster/late_marks.h"
 #include "roster/parameters.h"
 
 namespace lh {
@@ -97,6 +98,7 @@ Json relay_json(const RelayInfo& relay) {
   return {{"id", to_text(relay.id)},
           {"addresses", addresses_json(relay.addresses)},
           {"up", relay.up()},
+          {"late", is_late(relay)},
           {"version", format_version(relay.version)},
           {"weight", relay.weight},
           {"declared", relay.declared},

@@ -1,6 +1,7 @@
 #include "directory/rings.h"
 
 #include "roster/generation.h"
+#include "roster/late_marks.h"
 #include "roster/parameters.h"
 
 namespace lh {
@@ -85,6 +86,10 @@ bool RosterRings::may_be_replayed(Period period, Revision revision) const {
   // Release 0.2.0's hosts numbered from 1 on every ring.
   return ring && ring->record().height > view()->state().migrated && view().redrawn(period) &&
          revision <= revision_base(period);
+}
+
+bool RosterRings::is_late(const NodeId& relay) const {
+  return settled_ && lh::is_late(settled_(), relay);
 }
 
 bool RosterRings::is_newer(const Seating& ours, const wire::SeatStanding& theirs) const {

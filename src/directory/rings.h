@@ -97,6 +97,8 @@ class RosterRings {
   bool is_down(const NodeId& relay) const {
     return !(settled_ ? settled_() : *view().current()).up(relay);
   }
+  // Only by the settled roster.
+  bool is_late(const NodeId& relay) const;
   // And the authorities are at work, so that the roster would soon say if it came back.
   bool is_known_down(const NodeId& relay) const {
     return is_down(relay) && view().time_confirmed();

@@ -204,6 +204,8 @@ std::vector<NodeId> Search::seats_in_turn() const {
   ids.reserve(seating_.seats.size());
   for (std::size_t i = 0; i < seating_.seats.size(); ++i)
     ids.push_back(seating_.seats[(first_seat_ + i) % seating_.seats.size()].id);
+  std::ranges::stable_partition(ids,
+                                [this](const NodeId& id) { return !context_.rings.is_late(id); });
   if (const auto& first = context_.request.first; first && first->get.ring == ring()) {
     if (std::erase(ids, first->seat) > 0) ids.insert(ids.begin(), first->seat);
   }

@@ -64,6 +64,8 @@ struct CheckIn::Contact {
   std::unique_ptr<Conversation> talk;
   std::optional<Standing> standing;
   Time heard{};
+  // The last stall of which it was told.
+  Time stall = Time::min();
   // The height that it named one beat ago.
   Height height = 0;
   unsigned failures = 0;
@@ -152,13 +154,13 @@ void CheckIn::connect(Contact& contact) {
   contact.talk->on_closed = [this, &contact] { retry(contact); };
   contact.talk->send(wire::encode<wire::CheckInMessage>(enrolment_));
   contact.heard = scheduler_.now();
-  beat(contact);
+  beat(contact, scheduler_.now());
 }
 
-void CheckIn::beat(Contact& contact) {
+void CheckIn::beat(Contact& contact, Time due) {
   // On a shared grid, so that one wake-up serves every authority.
   const Time next = scheduler_.now() + kBeatEvery - (scheduler_.now() - started_) % kBeatEvery;
-  contact.timer.start_at(next, [this, &contact] { this->beat(contact); });
+  contact.timer.start_at(next, [=, this, &contact] { this->beat(contact, next); });
   // To hang up would get it marked down. A probe that fails takes the link with it.
   if (scheduler_.now() - contact.heard > kLongestSilence) {
     contact.heard = scheduler_.now();
@@ -170,8 +172,18 @@ void CheckIn::beat(Contact& contact) {
                   view_.chain().head()};
   beat.seats.sure.resize(std::min(beat.seats.sure.size(), kMostSureArcs));
   if (const auto load = options_.load ? options_.load() : std::nullopt) beat.extensions.set(*load);
+  if (const auto word = running_late(contact, due)) beat.extensions.set(*word);
   if (options_.seals_by_label()) beat.extensions.set(wire::kSealsByLabel, {});
   contact.talk->send(wire::encode<wire::CheckInMessage>(beat));
+}
+
+std::optional<wire::RunningLate> CheckIn::running_late(Contact& contact, Time due) {
+  const Time stall = options_.stalled_at();
+  if (std::exchange(contact.stall, stall) != stall) return wire::RunningLate{.stalled = true};
+  const RelayInfo* own = view_->find(options_.key.public_key());
+  if (own == nullptr || own->relay_class == RelayClass::kPinnable) return std::nullopt;
+  const bool late = scheduler_.now() - due + links_.known_lag() > kLateBeat;
+  return late ? std::optional(wire::RunningLate{}) : std::nullopt;
 }
 
 void CheckIn::receive(Contact& contact, ByteSpan message) {

@@ -3,6 +3,7 @@
 #include "base/json.h"
 #include "feed/follower.h"
 #include "wire/feed.h"
+#include "wire/late_marks.h"
 #include "wire/load_report.h"
 
 namespace lh {
@@ -29,6 +30,8 @@ class CheckIn {
     std::function<SeatHealth()> seat_health;
     std::function<bool()> seals_by_label = [] { return false; };
     std::function<std::optional<wire::LoadReport>()> load;
+    // See Loop.
+    std::function<Time()> stalled_at = [] { return Time::min(); };
   };
 
   // `links` must have the same key as its identity.
@@ -56,7 +59,8 @@ class CheckIn {
   void match_authorities();
   Peer peer_for(const Contact& contact) const;
   void connect(Contact& contact);
-  void beat(Contact& contact);
+  void beat(Contact& contact, Time due);
+  std::optional<wire::RunningLate> running_late(Contact& contact, Time due);
   void receive(Contact& contact, ByteSpan message);
   void retry(Contact& contact);
 

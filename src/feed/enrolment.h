@@ -5,6 +5,8 @@
 namespace lh {
 
 inline constexpr Duration kBeatEvery = 2s;
+// A beat that is held up for longer says that its relay is late.
+inline constexpr Duration kLateBeat = 100ms;
 // An authority that has no news answers one beat in so many.
 inline constexpr int kBeatsForVerdict = 3;
 inline constexpr std::size_t kMostSureArcs = 1024;

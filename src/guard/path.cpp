@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "roster/late_marks.h"
+
 namespace lh {
 namespace {
 
@@ -56,7 +58,10 @@ const RelayInfo* PathPicker::pick_vanguard(const RelayInfo& guard) const {
 RelayPath PathPicker::stem(const RelayInfo& guard, bool pin_third_hop) const {
   RelayPath path{&guard, pick_vanguard(guard)};
   if (pin_third_hop && path.back() != nullptr) {
-    const RelayPath choices = may_follow(path, pins.third_hops, settled, pins);
+    RelayPath choices = may_follow(path, pins.third_hops, settled, pins);
+    const auto late = [](const RelayInfo* relay) { return is_late(*relay); };
+    if (2 * std::ranges::count_if(choices, late) <= std::ssize(choices))
+      std::erase_if(choices, late);
     path.push_back(choices.empty() ? nullptr : choices[random.below(choices.size())]);
   }
   path.push_back(settled.pick(random, Purpose::kMiddle));

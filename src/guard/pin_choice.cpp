@@ -86,9 +86,19 @@ const RelayInfo* PinChoice::partner(const NodeId& guard) const {
   return other != nullptr && other->up() && !is_silent(other->id) ? other : nullptr;
 }
 
-bool PinChoice::is_passed_over(const PinHop& pin) const {
+bool PinChoice::is_held(const PinHop& pin) const {
   const auto found = holds_.find(pin);
   return found != holds_.end() && found->second.timer.running();
+}
+
+bool PinChoice::is_passed_over(const PinHop& pin) const {
+  if (is_held(pin)) return true;
+  if (!is_marked_late(pin.relay)) return false;
+  const auto is_well = [this](const PinHop& other) {
+    return !health_.is_silent(other) && !is_held(other) && !is_marked_late(other.relay);
+  };
+  return pin.is_guard() || std::cmp_greater_equal(std::ranges::count_if(behind(pin.guard), is_well),
+                                                  kLeastVanguardsInUse);
 }
 
 bool PinChoice::yields_to_partner(const NodeId& guard) const {

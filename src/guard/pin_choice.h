@@ -50,6 +50,8 @@ class PinChoice {
   // For about that long, and twice as long each time that it recurs. A guard's partner takes over.
   void pass_over(const PinHop& pin, Duration hold);
 
+  // By the settled roster. Such a pin is passed over while the mark lasts.
+  std::function<bool(const NodeId&)> is_marked_late = [](const NodeId& /*pin*/) { return false; };
   Callback<> on_changed;
 
  private:
@@ -61,6 +63,7 @@ class PinChoice {
   };
 
   bool is_silent(const NodeId& guard) const { return health_.is_silent(PinHop::of_guard(guard)); }
+  bool is_held(const PinHop& pin) const;
   bool is_passed_over(const PinHop& pin) const;
   bool yields_to_partner(const NodeId& guard) const;
   const RelayInfo* if_allowed(Colour colour, const NodeId& guard) const;

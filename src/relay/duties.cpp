@@ -4,6 +4,7 @@
 
 #include "roster/classes.h"
 #include "roster/eligibility.h"
+#include "roster/late_marks.h"
 #include "roster/parameters.h"
 #include "roster/rulings.h"
 #include "roster/weights.h"
@@ -46,8 +47,11 @@ std::string_view limit_on_weight(const RelayInfo& relay) {
   return relay.measured ? "what the authorities measured" : "a guess, until it is measured";
 }
 
-bool is_last_resort(const RosterState& state, const RelayInfo& relay) {
-  return drawing_weights(state).at(&relay - state.relays.data()) == 1;
+std::string why_last_resort(const RosterState& state, const RelayInfo& relay) {
+  if (is_late(relay))
+    return "; it has lately stalled or had a queue, so it is used only as a last resort";
+  const bool slowest = drawing_weights(state).at(&relay - state.relays.data()) == 1;
+  return slowest ? "; it is among the slowest, so drawn only as a last resort" : "";
 }
 
 }  // namespace
@@ -61,10 +65,7 @@ Json duties_status(const Roster& roster, const NodeId& id) {
               {"approved", approved(state, id)},
               {"weight", 0}};
   if (relay == nullptr || ruling) return status;
-  status.update({{"used_as", use_of(state, *relay) +
-                                 (is_last_resort(state, *relay)
-                                      ? "; it is among the slowest, so drawn only as a last resort"
-                                      : "")},
+  status.update({{"used_as", use_of(state, *relay) + why_last_resort(state, *relay)},
                  {"weight", relay->weight},
                  {"weight_set_by", limit_on_weight(*relay)},
                  {"declared", relay->declared},

@@ -69,8 +69,8 @@ Relay::Relay(Loop& loop, const Options& options)
            .cards = options.cards,
            .seat_health = [this] { return directory_.health(); },
            .seals_by_label = [this] { return directory_.seals_by_label(); },
-           .load =
-               [this] { return load_.report(own_class(), loop_.now(), links_.traffic().sent); }}),
+           .load = [this] { return load_.report(own_class(), loop_.now(), links_.traffic().sent); },
+           .stalled_at = [this] { return loop_.stalled_at(); }}),
       seen_(roster_.current()),
       subscription_(roster_.subscribe([this] { probe_down_or_restarted(); })) {
   roster_.store_with_seats();

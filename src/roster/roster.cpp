@@ -1,5 +1,6 @@
 #include "roster/roster.h"
 
+#include "roster/late_marks.h"
 #include "roster/weights.h"
 
 namespace lh {
@@ -38,11 +39,14 @@ Roster::Roster(RosterState state, std::vector<RingPtr> rings)
   std::ranges::sort(rings_, {}, &Ring::period);
   const std::vector<std::uint64_t> weights = drawing_weights(state_);
   for (std::size_t purpose = 0; purpose < tables_.size(); ++purpose) {
+    const auto use = static_cast<Purpose>(purpose);
+    // A late relay is a hop of last resort. A pin outlasts any mark, so its draw heeds none.
+    const bool heeds_marks = use == Purpose::kMiddle || use == Purpose::kMeeting;
     std::uint64_t sum = 0;
     for (std::size_t i = 0; i < relays().size(); ++i) {
-      if (!usable(relays()[i], static_cast<Purpose>(purpose)) || weights[i] == 0) continue;
+      if (!usable(relays()[i], use) || weights[i] == 0) continue;
       tables_[purpose].relays.push_back(static_cast<std::uint16_t>(i));
-      tables_[purpose].sums.push_back(sum += weights[i]);
+      tables_[purpose].sums.push_back(sum += heeds_marks && is_late(relays()[i]) ? 1 : weights[i]);
     }
   }
 }

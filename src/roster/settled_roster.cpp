@@ -1,6 +1,7 @@
 #include "roster/settled_roster.h"
 
 #include "roster/edit.h"
+#include "roster/late_marks.h"
 #include "roster/rulings.h"
 #include "wire/codec.h"
 
@@ -39,7 +40,7 @@ void SettledRoster::follow(const Chain& chain, WallTime now) {
   head_ = chain.head();
   time_ = newest->time();
   apply_due(*newest, now);
-  if (roster_ != before) shown_ = with_a_way_through(roster_);
+  if (roster_ != before) shown_ = without_excess_marks(with_a_way_through(roster_));
 }
 
 // Entry by entry, since the way in which they were batched shows a delay too.

@@ -45,6 +45,12 @@ class Loop : public Scheduler {
   // Records may fill three quarters of `most_bytes`.
   virtual std::unique_ptr<Store> open_store(const Path& file, std::size_t most_bytes) = 0;
 
+  // When the thread last went on after standing still for kStall, in one task or past its wake-up.
+  // More work makes more tasks and no longer ones, so no load causes that. Nor does a spent CPU
+  // quota, whose period is a second at most.
+  static constexpr Duration kStall = 1500ms;
+  Time stalled_at() const { return stalled_at_; }
+
   // Null except in a simulation.
   Tracer* tracer() const { return tracer_; }
 
@@ -57,11 +63,15 @@ class Loop : public Scheduler {
   static constexpr Duration kFreshLook = 2ms;
 
   explicit Loop(Tracer* tracer = nullptr) : tracer_(tracer) {}
+  void note_pause(Time from, Time until) {
+    if (until > from + kStall) stalled_at_ = until;
+  }
 
  private:
   Tracer* const tracer_;
   Intake intake_{*this, {1, 1, 1}, 1};
   OpenFiles files_{*this};
+  Time stalled_at_ = Time::min();
 };
 
 }  // namespace lh

@@ -15,6 +15,7 @@ struct SystemLoop::State {
   std::atomic<bool> stopped = false;
   std::atomic<Time> clock_stopped_at = Time::max();
   std::deque<Task> round;
+  Time task_began;
   std::optional<Workers> disk;
   std::optional<std::vector<std::pair<Task, Task>>> held_disk_work;
 
@@ -99,20 +100,26 @@ std::optional<Duration> SystemLoop::begin_sleep() {
 
 bool SystemLoop::turn(bool may_sleep) {
   State& state = *state_;
-  bool busy = poller_.look(may_sleep ? begin_sleep() : 0s);
+  const Time began = now();
+  const std::optional<Duration> sleep = may_sleep ? begin_sleep() : 0s;
+  bool busy = poller_.look(sleep);
   const Time looked = now();
+  if (sleep && looked - began > *sleep) note_pause(began + *sleep, looked);
+  state.task_began = looked;
   std::unique_lock lock(state.mutex);
   state.sleeping = false;
   busy |= !state.deferred.empty();
   lock.unlock();
 
   if (!state.stopped) fire_deferred();
-  while (!state.stopped && poller_.report_one()) {
-  }
+  while (!state.stopped && poller_.report_one()) end_task();
   const Time time = std::min(now(), looked + kFreshLook);
   // An answer may take a deferred task to stop its timer.
   if (next_deadline().value_or(Time::max()) <= time) run_deferred();
-  while (!state.stopped && fire_one(time)) busy = true;
+  while (!state.stopped && fire_one(time)) {
+    busy = true;
+    end_task();
+  }
   run_deferred();
   return busy;
 }
@@ -129,8 +136,15 @@ void SystemLoop::run_deferred() {
       const Task task = std::move(round.front());
       round.pop_front();
       task();
+      end_task();
     }
   }
+}
+
+void SystemLoop::end_task() {
+  const Time ended = now();
+  note_pause(state_->task_began, ended);
+  state_->task_began = ended;
 }
 
 Watch::~Watch() {

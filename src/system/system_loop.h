@@ -65,6 +65,7 @@ class SystemLoop : public Loop, public DiskHold {
   bool turn(bool may_sleep);
   std::optional<Duration> begin_sleep();
   void run_deferred();
+  void end_task();
 
   struct State;
   std::unique_ptr<State> state_;

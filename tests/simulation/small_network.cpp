@@ -15,7 +15,7 @@ lead_in_s = 0
 name = "network"
 count = 24
 authorities = 1
-relays = 24
+relays = {}
 delay_ms = 2
 [[machines]]
 name = "origins"
@@ -32,8 +32,8 @@ delay_ms = 13
 }  // namespace
 
 SmallNetwork::SmallNetwork(std::uint64_t seed, const std::string& line, bool rides,
-                           const std::string& hosts_line)
-    : cast(Scenario::parse(fmt::format(kNetwork, hosts_line, line), "network"), seed) {
+                           const std::string& hosts_line, std::size_t relays)
+    : cast(Scenario::parse(fmt::format(kNetwork, relays, hosts_line, line), "network"), seed) {
   const BuiltIn backend = [this](const auto&...) {
     return std::make_unique<Talker>(answer_size, at_host);
   };

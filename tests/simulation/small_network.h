@@ -76,7 +76,7 @@ class SmallNetwork {
 
   // `line` has a scenario's settings for the client's machine, and `hosts_line` for the host's.
   explicit SmallNetwork(std::uint64_t seed, const std::string& line = "", bool rides = false,
-                        const std::string& hosts_line = "");
+                        const std::string& hosts_line = "", std::size_t relays = 24);
   SmallNetwork(const SmallNetwork&) = delete;
   SmallNetwork& operator=(const SmallNetwork&) = delete;
   ~SmallNetwork();

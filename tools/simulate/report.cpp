@@ -5,6 +5,7 @@
 #include "instance_checks.h"
 #include "positions.h"
 #include "promises.h"
+#include "roster/late_marks.h"
 #include "waits.h"
 
 namespace lh::sim {
@@ -127,6 +128,7 @@ Json describe_weights(const Cast& cast) {
         {"median", relays[relays.size() / 2].weight},
         {"most", relays.back().weight},
         {"measured", std::ranges::count_if(relays, &RelayInfo::measured)},
+        {"late", std::ranges::count_if(relays, [](const auto& it) { return is_late(it); })},
         {"pinnable", std::ranges::count_if(relays, &RelayInfo::guard)}};
   }
   return groups;

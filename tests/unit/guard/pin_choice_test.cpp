@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "support/manual_scheduler.h"
 #include "support/test_network.h"
 
@@ -78,6 +80,17 @@ TEST_F(PinChoiceTest, AHoldEndsAndDoublesWhenItRecurs) {
   EXPECT_EQ(current(), guard(1));
   clock.advance(2min + 1ms);
   EXPECT_EQ(current(), guard(0));
+}
+
+TEST_F(PinChoiceTest, MarksReachNoThirdGuardAndLeaveTwoVanguardsInUse) {
+  std::set<NodeId> marked{guard(0).relay, vanguard(0).relay, vanguard(1).relay};
+  choice.is_marked_late = [&](const NodeId& pin) { return marked.contains(pin); };
+  EXPECT_EQ(current(), guard(1));
+  EXPECT_TRUE(choice.avoids(vanguard(0)) && choice.avoids(vanguard(1)));
+  EXPECT_EQ(choice.alternative(vanguard(2)), nullptr);
+  marked.insert({guard(1).relay, vanguard(2).relay});
+  EXPECT_EQ(current(), guard(0));
+  EXPECT_FALSE(choice.avoids(vanguard(0)));
 }
 
 TEST_F(PinChoiceTest, LatenessLeavesTwoVanguardsInUse) {

@@ -27,6 +27,27 @@ struct Pair {
   std::unique_ptr<Socket> far;
 };
 
+TEST(LoopStall, IsOneLongTaskAndNeverManyShortOnes) {
+  SystemLoop loop;
+  Time last = loop.now();
+  Duration longest{};
+  for (int task = 0; task < 20; ++task) {
+    loop.defer([&] {
+      std::this_thread::sleep_for(Loop::kStall / 16);
+      longest = std::max(longest, loop.now() - last);
+      last = loop.now();
+    });
+  }
+  loop.run_ready();
+  // The machine may really have stalled.
+  EXPECT_TRUE(loop.stalled_at() == Time::min() ||
+              std::max(longest, loop.now() - last) > Loop::kStall / 2);
+
+  loop.defer([] { std::this_thread::sleep_for(Loop::kStall + 10ms); });
+  loop.run_ready();
+  EXPECT_GT(loop.stalled_at(), last);
+}
+
 // The wait is long enough to need the alarm.
 TEST(IdleLoop, PutsOffAChoreUntilATimerWakesIt) {
   SystemLoop loop;

@@ -32,6 +32,8 @@ void Process::on_disk_thread(const Task& work, Task done) {
 }
 
 void Process::freeze(bool frozen) {
+  if (frozen && !frozen_) frozen_at_ = now();
+  if (frozen_ && !frozen) note_pause(std::clamp(next_wake_up(), frozen_at_, now()), now());
   frozen_ = frozen;
   wake();
 }

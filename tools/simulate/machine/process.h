@@ -69,6 +69,7 @@ class Process final : private Tracer, public Loop, private Thread {
 
   Node& node_;
   bool frozen_ = false;
+  Time frozen_at_;
   bool in_turn_ = false;
   bool slept_ = false;
   // Null for one that has been destroyed since.

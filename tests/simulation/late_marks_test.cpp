@@ -1,0 +1,163 @@
+// The authorities mark a relay that keeps stalling, and origins avoid it before they have met it.
+#include "roster/late_marks.h"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "crypto/address.h"
+#include "small_network.h"
+#include "support/setting.h"
+
+namespace lh::sim {
+namespace {
+
+using testing::Contains;
+using testing::Each;
+using testing::IsEmpty;
+using testing::Not;
+using Hops = std::vector<NodeId>;
+
+class LateMarks : public testing::Test {
+ protected:
+  // The paths that an origin has handed out, and those of them that end at an introduction point.
+  struct Seen {
+    std::vector<Hops> all;
+    std::vector<Hops> to_points;
+  };
+
+  LateMarks() {
+    network_.answer_size = 100;
+    watch<Host>(network_.host, at_host_);
+    watch<Client>(network_.client, at_client_);
+  }
+
+  template <class Inside>
+  static void watch(Member& member, Seen& seen) {
+    member.process->defer([&] {
+      inside<Inside>(member).origin().on_path = [&](Colour, const auto& role, const Hops& path) {
+        seen.all.push_back(path);
+        if (std::holds_alternative<wire::ToIntroPoint>(role)) seen.to_points.push_back(path);
+      };
+    });
+  }
+
+  // The relay runs for 120 ms of every 4 s.
+  void throttle(const NodeId& relay, Duration span) {
+    const auto id = [](const Member& member) { return member.history.id; };
+    Process& process = *std::ranges::find(network_.cast.members, relay, id)->process;
+    for (; span > 0s; span -= 4s) {
+      process.freeze(true);
+      network_.run_for(3880ms);
+      process.freeze(false);
+      network_.run_for(120ms);
+    }
+  }
+
+  void visit(int count) {
+    at_host_ = at_client_ = {};
+    served_ = 0;
+    for (int begun = 0; begun < count; ++begun) {
+      network_.call(network_.services[0], identity_++,
+                    [this](Call& call) { call.on_open = [this] { ++served_; }; });
+      network_.run_for(500ms);
+    }
+    network_.run_for(3s);
+    EXPECT_EQ(served_, count);
+  }
+
+  Seen at_host_;
+  Seen at_client_;
+  int served_ = 0;
+  std::uint8_t identity_ = 0;
+  SmallNetwork network_{1, "", false, "", 48};
+};
+
+TEST_F(LateMarks, NoVisitCrossesAMarkedPointInAnyRole) {
+  visit(4);
+  const NodeId point = at_client_.to_points.back().back();
+  throttle(point, 16s);
+  visit(60);
+  EXPECT_THAT(at_client_.all, Each(Not(Contains(point))));
+  std::erase_if(at_host_.all, [&](const Hops& path) { return path.back() == point; });
+  EXPECT_THAT(at_host_.all, Each(Not(Contains(point))));
+}
+
+TEST_F(LateMarks, AHostBuildsAnotherWayToAPointWhoseMiddleIsMarked) {
+  Seen seen;
+  const ServiceConfig service{
+      .name = "third", .ports = {{80, {.built_in = [](const auto&...) { return nullptr; }}}}};
+  launch<Host>(network_.other,
+               {.network = network_.cast.network, .state = kState, .services = {service}});
+  watch<Host>(network_.other, seen);
+  network_.run_for(10s);
+  const Hops old = seen.to_points.at(0);
+  seen = {};
+  throttle(old.at(2), 60s);
+  std::erase_if(seen.to_points, [&](const Hops& path) { return path.back() != old.back(); });
+  ASSERT_THAT(seen.to_points, Not(IsEmpty()));
+  EXPECT_THAT(seen.to_points.back(), Not(Contains(old.at(2))));
+  kill(network_.other);
+}
+
+TEST_F(LateMarks, AClientAvoidsAMarkedPinFromItsFirstVisitUntilTheMarkIsLifted) {
+  visit(4);
+  const Hops pins(at_client_.all.back().begin(), at_client_.all.back().begin() + 2);
+  for (const NodeId& pin : pins) throttle(pin, 16s);
+  visit(10);
+  for (const NodeId& pin : pins) EXPECT_THAT(at_client_.all, Each(Not(Contains(pin))));
+  network_.run_for(11min);
+  visit(1);
+  EXPECT_THAT(at_client_.all, Each(Contains(pins.front())));
+}
+
+struct Weakness {
+  const char* name;
+  const char* relays;
+  const char* traffic;
+};
+
+constexpr std::string_view kScenario = R"(
+duration_s = 40
+warm_up_s = 60
+lead_in_s = 3
+machines = [
+  {{ name = "authority", authorities = 1 }},
+  {{ name = "relays", count = 48, relays = 48, {} }},
+  {{ name = "hosts", hosts = 1, services = 1 }},
+  {{ name = "clients", count = 4, clients = 40, wrong_clocks = 0 }},
+]
+traffic = [{{ at_s = 5, {} }}]
+)";
+
+using VisitorsLoadOnAGuard = testing::TestWithParam<Weakness>;
+
+// The roster is public, so a mark would name the service's guard. Set LH_SCHEDULES for more seeds.
+TEST_P(VisitorsLoadOnAGuard, GetsNoPinnableRelayMarked) {
+  const std::string scenario = fmt::format(kScenario, GetParam().relays, GetParam().traffic);
+  for (std::uint64_t seed = 1; seed <= setting("LH_SCHEDULES", 1); ++seed) {
+    Cast cast(Scenario::parse(scenario, "load"), seed);
+    const Director director(cast, false);
+    cast.fabric.run_until(cast.zero + cast.scenario.duration);
+    const Roster& roster = *cast.members.front().program->roster();
+    for (const RelayInfo& relay : roster.relays())
+      EXPECT_FALSE(relay.guard && is_late(relay)) << "seed " << seed;
+    // The director is gone by the time that the nodes stop.
+    for (const Member& member : cast.members) member.node.on_log = [](auto...) {};
+  }
+}
+
+constexpr const char* kFlood = R"(kind = "flood", from = "clients", rate = 200, count = 8)";
+constexpr const char* kDownloads = R"(kind = "downloads", count = 20)";
+constexpr const char* kThinLine = "up_mbit = 1, down_mbit = 1, queue_ms = 2000";
+constexpr const char* kFewPackets = "packets = 150, queue_ms = 2000";
+
+INSTANTIATE_TEST_SUITE_P(
+    Of, VisitorsLoadOnAGuard,
+    testing::Values(Weakness{"FloodOfItsProcessor", "speed = 0.002", kFlood},
+                    Weakness{"DownloadsOnItsProcessor", "speed = 0.004", kDownloads},
+                    Weakness{"DownloadsOverItsLine", kThinLine, kDownloads},
+                    Weakness{"DownloadsPastItsPackets", kFewPackets, kDownloads}),
+    [](const auto& info) { return std::string(info.param.name); });
+
+}  // namespace
+}  // namespace lh::sim
