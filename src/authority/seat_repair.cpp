@@ -33,17 +33,16 @@ bool SeatRepair::cannot_store(const Roster& roster, const NodeId& id) const {
          found->second.at >= found->second.stored_at + roster.calendar().removal_delay();
 }
 
-bool SeatRepair::is_sure(const NodeId& id, const ArcOfPeriod& arc, Generation generation) const {
+const wire::Beat* SeatRepair::recent_beat(const NodeId& id) const {
   const auto found = heard_.find(id);
-  if (found == heard_.end()) return false;
-  const wire::Beat& beat = found->second.beat;
-  return scheduler_.now() < found->second.at + 2 * kBeatEvery && beat.height >= generation &&
-         std::ranges::count(beat.seats.sure, arc) > 0;
+  const bool recent = found != heard_.end() && scheduler_.now() < found->second.at + 2 * kBeatEvery;
+  return recent ? &found->second.beat : nullptr;
 }
 
-bool SeatRepair::says_it_cannot_store(const NodeId& id) const {
-  const auto found = heard_.find(id);
-  return found != heard_.end() && found->second.beat.seats.cannot_store;
+bool SeatRepair::is_sure(const NodeId& id, const ArcOfPeriod& arc, Generation generation) const {
+  const wire::Beat* beat = recent_beat(id);
+  return beat != nullptr && beat->height >= generation &&
+         std::ranges::count(beat->seats.sure, arc) > 0;
 }
 
 // The wishes for one ring, at one moment. An entry gives a seat to the next in line even if that
@@ -52,8 +51,12 @@ bool SeatRepair::says_it_cannot_store(const NodeId& id) const {
 class SeatRepair::Plan {
  public:
   Plan(const SeatRepair& repair, const Roster& roster, const Ring& ring,
-       std::span<const NodeId> failed)
-      : repair_(repair), roster_(roster), ring_(ring), all_can_go_(can_do_without(failed)) {}
+       std::span<const NodeId> failed, std::span<const wire::Wish> other_wishes)
+      : repair_(repair), roster_(roster), ring_(ring), all_can_go_(can_do_without(failed)) {
+    for (const wire::Wish& wish : other_wishes) {
+      if (const auto* listed = std::get_if<wire::Description>(&wish)) listing_.insert(listed->id);
+    }
+  }
 
   void add(const NodeId& failed, std::vector<wire::Wish>& wishes) {
     std::vector<Arc> arcs = ring_.arcs_of(failed);
@@ -70,8 +73,12 @@ class SeatRepair::Plan {
   }
 
  private:
+  // One entry marks relays up and down, and then picks the heirs. So one that is returning may be
+  // picked, and one that has fallen silent may not be.
+  bool may_inherit(const NodeId& id) const { return roster_.up(id) || listing_.contains(id); }
   bool is_able(const NodeId& id) const {
-    return roster_.up(id) && !repair_.says_it_cannot_store(id);
+    const wire::Beat* beat = repair_.recent_beat(id);
+    return roster_.up(id) && beat != nullptr && !beat->seats.cannot_store;
   }
 
   bool is_sure(const NodeId& id, Arc arc) const {
@@ -106,9 +113,9 @@ class SeatRepair::Plan {
     });
   }
 
-  // Whether the first `count` in line that are up all cannot store.
+  // Whether none of the first `count` in line is known to be able to store.
   bool has_full_heirs(const NodeId& holder, Arc arc, std::size_t count) const {
-    const auto heirs = ring_.heirs(holder, arc, count, std::bind_front(&Roster::up, &roster_));
+    const auto heirs = ring_.heirs(holder, arc, count, std::bind_front(&Plan::may_inherit, this));
     return heirs.size() == count &&
            std::ranges::none_of(heirs, std::bind_front(&Plan::is_able, this));
   }
@@ -171,6 +178,8 @@ class SeatRepair::Plan {
   const Roster& roster_;
   const Ring& ring_;
   const bool all_can_go_;
+  // The relays that the same report wishes to list.
+  std::set<NodeId> listing_;
   // The arcs on which it has wished to replace a seat.
   std::set<Arc> changing_;
 };
@@ -178,7 +187,7 @@ class SeatRepair::Plan {
 void SeatRepair::wish_replacing(const Roster& roster, const Ring& ring, std::vector<NodeId> failed,
                                 std::vector<wire::Wish>& wishes) const {
   std::ranges::sort(failed, {}, [&](const NodeId& id) { return std::pair(roster.up(id), id); });
-  Plan plan(*this, roster, ring, failed);
+  Plan plan(*this, roster, ring, failed, wishes);
   for (const NodeId& id : failed) plan.add(id, wishes);
 }
 

@@ -24,6 +24,7 @@ class SeatRepair {
   // Whether it has lately said that it counts there.
   bool is_sure(const NodeId& id, const ArcOfPeriod& arc, Generation generation) const;
   // `failed` has all the ring's members that have been dead or unable to store for the delay.
+  // `wishes` must already have the relays that are to be listed.
   void wish_replacing(const Roster& roster, const Ring& ring, std::vector<NodeId> failed,
                       std::vector<wire::Wish>& wishes) const;
 
@@ -36,7 +37,8 @@ class SeatRepair {
   };
   class Plan;
 
-  bool says_it_cannot_store(const NodeId& id) const;
+  // Null if it has missed one.
+  const wire::Beat* recent_beat(const NodeId& id) const;
 
   const Scheduler& scheduler_;
   std::map<NodeId, Heard> heard_;

@@ -15,6 +15,7 @@ from harness.arcs import (
     Arc,
     SteppedClocks,
     period_ending_in,
+    relays_up,
     wait_until_down,
 )
 from harness.clocks import jumping
@@ -307,7 +308,8 @@ def test_an_arc_with_three_seats_that_cannot_write_gets_another(lab):
     arc.refuse_writes(*arc.seats[:3], refuse=False)
 
 
-def test_full_seats_are_not_swapped_for_a_full_spare(lab):
+@pytest.mark.parametrize("marked_down", [None, "spare", "seat"])
+def test_full_seats_are_not_swapped_for_a_full_spare(lab, marked_down):
     clocks = SteppedClocks(lab)
     arc = Arc(lab, "--period", f"{period_ending_in(10000)}s")
     founders = {seat.id for seat in arc.seats}
@@ -325,6 +327,13 @@ def test_full_seats_are_not_swapped_for_a_full_spare(lab):
         clocks.step(REMOVAL_DELAY, arc.network)
         # Beats, and time to act on them.
         time.sleep(3)
+    if marked_down:
+        # A full seat of this arc is the spare of others.
+        absent = spare if marked_down == "spare" else arc.seats[0]
+        arc.network.pause(absent)
+        wait_until_down(arc.network, absent)
+        arc.network.resume(absent)
+        eventually(lambda: absent.id in relays_up(arc.network), "the roster to have it up")
     assert set(arc.fetch()["directories"]) == founders
     arc.wait_until_sure()
     arc.network.kill(*arc.seats[5:])

@@ -27,14 +27,15 @@ def period_ending_in(seconds: int) -> int:
     return next(length for length in itertools.count(14000) if abs(-now % length - seconds) < 30)
 
 
-def wait_until_down(network: Network, *relays: Node) -> None:
-    def all_down() -> bool:
-        state = network.authorities()[0].state
-        listed = json.loads(run("network", "status", "--json", "--state", state).stdout)
-        up = {relay["id"] for relay in listed["relays"] if relay["up"]}
-        return not any(relay.id in up for relay in relays)
+def relays_up(network: Network) -> set[str]:
+    state = network.authorities()[0].state
+    listed = json.loads(run("network", "status", "--json", "--state", state).stdout)
+    return {relay["id"] for relay in listed["relays"] if relay["up"]}
 
-    eventually(all_down, "the roster to have them down")
+
+def wait_until_down(network: Network, *relays: Node) -> None:
+    ids = {relay.id for relay in relays}
+    eventually(lambda: not ids & relays_up(network), "the roster to have them down")
 
 
 class SteppedClocks:
@@ -116,11 +117,19 @@ class Arc:
     def wait_until_sure(self) -> None:
         """Every seat of every arc."""
 
-        def sure() -> bool:
-            directories = (relay.status()["directory"] for relay in self.network.relays())
-            return all(seat["sure"] for each in directories for seat in each["seats"])
+        def unsure() -> list[Any]:
+            statuses = {relay.name: relay.status() for relay in self.network.relays()}
+            return [
+                seat | {"relay": name, "can_write": "cannot write" not in str(status)}
+                for name, status in statuses.items()
+                for seat in status["directory"]["seats"]
+                if not seat["sure"]
+            ]
 
-        eventually(sure, "the new seats to catch up")
+        try:
+            eventually(lambda: not unsure(), "the new seats to catch up")
+        except AssertionError as error:
+            raise AssertionError(f"these seats are unsure: {unsure()}") from error
 
     def refuse_writes(self, *seats: Node, refuse: bool = True) -> None:
         """They stay up and sure, but can store nothing."""

@@ -91,6 +91,35 @@ TEST(FullDisksOnEveryArc, ThreeInARingWithOneSpareSeldomTakeTurns) {
   }
 }
 
+TEST(FullDisksOnEveryArc, NoSeatGoesToAnHeirThatIsUnheardOrJustReturning) {
+  Scene scene({.relays = 9});
+  ASSERT_TRUE(scene.remove(0));
+  scene.run_signed(10s);
+  const Period period = scene.period();
+  const Arc arc = scene.arc(period).index;
+  const RingPtr ring = scene.roster().ring(period);
+  const NodeId full = scene.id(scene.seats()[0]);
+  const NodeId heir = ring->heirs(full, arc, 1, [](const NodeId&) { return true; }).at(0);
+  SeatRepair repair(scene.scheduler);
+  const auto replaces = [&](std::vector<wire::Wish> wishes) {
+    for (const NodeId& id : ring->seats(arc)) {
+      repair.hear(id,
+                  {scene.roster().height(), {.sure = {{period, arc}}, .cannot_store = id == full}});
+    }
+    repair.wish_replacing(scene.roster(), *ring, {full}, wishes);
+    return std::ranges::count(wishes, wire::Wish(wire::ReplaceSeat{period, full, arc})) > 0;
+  };
+
+  repair.hear(heir, {});
+  EXPECT_TRUE(replaces({}));
+  scene.run(10s);
+  EXPECT_FALSE(replaces({}));
+
+  scene.mark_down(scene.node_of(heir), scene.scheduler.wall());
+  repair.hear(heir, {.seats = {.cannot_store = true}});
+  EXPECT_FALSE(replaces({wire::Description{.id = heir}}));
+}
+
 TEST_F(FullDisks, ThreeThatAreReadOnlyKeepTheirSeatsForFetches) {
   for (const Node relay : {a, b, c}) disk(relay).read_only = true;
   fill_for_good({a, b, c});
