@@ -207,9 +207,16 @@ void IntroQueue::turn_away(Caller caller, bool overdue) {
   }
 }
 
+// A message may be read before the overdue tick has run.
+bool IntroQueue::has_stalled() const {
+  const Time now = commons_.scheduler.now();
+  return tick_.deadline() <= now - kLively || woke_ > now - wire::kLongestIntroduction;
+}
+
+// A backlog that grew while this relay was stopped says nothing of the host's room.
 bool IntroQueue::lacks_room() const {
-  return load_ == wire::Load::kFull || forwarded_.size() + waiting_.size() >= std::size_t{1}
-                                                                                  << credit_;
+  const bool spent = forwarded_.size() + waiting_.size() >= std::size_t{1} << credit_;
+  return load_ == wire::Load::kFull || (spent && !has_stalled());
 }
 
 void IntroQueue::give_up_on(Caller caller, bool crowd, bool overdue) {
@@ -227,11 +234,10 @@ std::size_t IntroQueue::room(puzzle::Effort effort) const {
 }
 
 // Those who came by then can wait no more. A silent host may yet speak, so it gets all the time
-// there is.
+// there is, unless this relay has stalled and may do so again.
 Time IntroQueue::too_early(Duration longest_wait) const {
   const Time now = commons_.scheduler.now();
-  if (lively()) return now - longest_wait;
-  return now - woke_ < kLively ? Time::min() : now + kTick - wire::kLongestIntroduction;
+  return lively() || has_stalled() ? now - longest_wait : now + kTick - wire::kLongestIntroduction;
 }
 
 void IntroQueue::shed() {

@@ -99,6 +99,7 @@ class IntroQueue {
   // In the last minute.
   bool was_slow() const;
   bool full() const { return load_ == wire::Load::kFull && lively(); }
+  bool has_stalled() const;
   bool lacks_room() const;
   bool flooded() const;
   bool crowded() const;
@@ -131,7 +132,7 @@ class IntroQueue {
   // A client has been told so since the host last spoke.
   bool missed_ = false;
   // When this relay last ran again after a stall.
-  Time woke_{};
+  Time woke_ = Time::min();
   std::optional<wire::EarlyKey> early_key_;
   Time early_key_ends_{};
   Rate arrival_rate_{500ms};

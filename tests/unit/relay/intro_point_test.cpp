@@ -341,6 +341,25 @@ TEST_F(IntroPointTest, AStallOfThePointIsNotTheHostsSilence) {
   EXPECT_EQ(client.replies(), "WA");
 }
 
+TEST_F(IntroPointTest, AStallOfThePointIsNotTheHostsLackOfRoom) {
+  const End& host = enrol(0);
+  introduce(1);
+  const End& queued = introduce(2);
+  clock_.stall(IntroQueue::kLongestWait + 1s);
+  answer(host, wire::Verdict::kAccepted);
+  EXPECT_EQ(queued.replies(), "WU");
+}
+
+TEST_F(IntroPointTest, OneStallAfterAnotherDoesNotPutOffTheReply) {
+  enrol();
+  const End& client = introduce(1);
+  for (int stall = 0; stall < 2; ++stall) {
+    clock_.stall(wire::kLongestIntroduction / 2);
+    clock_.advance(10ms);
+  }
+  EXPECT_EQ(client.replies(), "WU");
+}
+
 TEST_F(IntroPointTest, WorkThatIsNeverCheckedDoesNotMakeAHostGone) {
   const End& host = enrol();
   const wire::PuzzleSeed seed = get_busy(host).seed;
