@@ -74,6 +74,7 @@ and what went wrong. Today's figures are under `docs/`.
 | [directory-costs](directory-costs.md) | Descriptor sizes, lookups, the store and tolls |
 | [lookup-stems](lookup-stems.md) | One stem for a lookup, against one for each directory |
 | [upkeep-that-yields](upkeep-that-yields.md) | One gate for a host's publishing, audits and spare points |
+| [replies-among-slow-relays](replies-among-slow-relays.md) | Why a flood broke the fifth promise on real machines, and why its tool now hedges |
 
 ## Visits and sessions
 

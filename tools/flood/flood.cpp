@@ -26,6 +26,10 @@ constexpr Duration kRest = 2s;
 // The pauses double, and come to about 2 s: time for a host to register again.
 constexpr int kMostRepeats = 6;
 constexpr Duration kRepeatPause = 32ms;
+// In link round trips: to the rendezvous and then the point, and from its reply to the greeting.
+constexpr double kToPoint = 7;
+constexpr double kToGreeting = 4;
+constexpr Duration kPatienceInQueue = 2s;
 // A tool that cannot keep up must fall behind, and not leave replies unread in long turns of its
 // loop.
 constexpr int kMostInTurn = 4;
@@ -100,7 +104,7 @@ void Flood::aim(const Fetched& descriptor) {
 
 void Flood::tick() {
   const Duration elapsed = loop_.now() - began();
-  if (elapsed >= options_.duration && ledger_.outstanding() == 0) return on_over();
+  if (elapsed >= options_.duration && tries_under_way_ == 0) return on_over();
   tick_.start(kTick, [this] { tick(); });
   if (elapsed >= options_.duration) return;
 
@@ -111,10 +115,10 @@ void Flood::tick() {
   if (fired_ < due) tick_.start(0s, [this] { tick(); });
 }
 
-std::shared_ptr<Flood::Target> Flood::next_target() {
+std::shared_ptr<Flood::Target> Flood::next_target(const Target* failed) {
   for (std::size_t tried = 0; tried < targets_.size(); ++tried) {
     const auto& target = targets_[turn_++ % targets_.size()];
-    if (target->resting_until <= loop_.now()) return target;
+    if (target.get() != failed && target->resting_until <= loop_.now()) return target;
   }
   return *std::ranges::min_element(targets_, {}, &Target::resting_until);
 }
@@ -154,9 +158,12 @@ void Flood::introduce(Shot& shot) {
                                                                      .circuits = circuits,
                                                                      .rendezvous_first = true});
   Introducer& introducer = *shot.introducer;
-  introducer.on_waiting = [this, &shot](bool /*crowded*/) {
+  introducer.on_waiting = [this, &shot](bool crowded) {
     // Or one that waited at its own guard would pass for one that its point left unanswered.
-    if (!shot.reached_point && shot.sent) await_reply(shot);
+    if (!shot.reached_point && shot.introduction) await_reply(shot);
+    const Duration in_queue = crowded ? kPatienceInQueue : 0s;
+    shot.due.start(shot.origin->patience(colour(), kToGreeting) + in_queue,
+                   [this, &shot] { hedge(shot); });
     shot.reached_point = loop_.now();
     shot.target->failures = 0;
   };
@@ -175,6 +182,32 @@ void Flood::introduce(Shot& shot) {
   };
 }
 
+void Flood::await_point(Shot& shot) {
+  await_reply(shot);
+  shot.due.start(shot.origin->patience(colour(), kToPoint), [this, &shot] { hedge(shot); });
+}
+
+bool Flood::may_try_again(const Shot& shot) const {
+  return shot.introduction && !shot.introduction->settled && !shot.hedged &&
+         loop_.now() - shot.introduction->sent < Ledger::kLongestWait;
+}
+
+void Flood::hedge(Shot& shot) {
+  if (!may_try_again(shot)) return;
+  shot.introducer->suspect();
+  Hedger& hedger = shot.origin->hedger(colour());
+  if (!hedger.allow()) return shot.due.start(hedger.pause(), [this, &shot] { hedge(shot); });
+  shot.hedged = true;
+  note_failure(*shot.target);
+  Shot& other = shots_.add(std::make_unique<Shot>(loop_, next_target(shot.target.get())));
+  other.introduction = shot.introduction;
+  ++other.introduction->tries_under_way;
+  ++tries_under_way_;
+  ledger_.count_hedge();
+  introduce(other);
+  await_point(other);
+}
+
 void Flood::await_reply(Shot& shot) {
   shot.limit.start(kGiveUpAfter, [this, &shot] { finish(shot, Outcome::kSilent); });
 }
@@ -185,10 +218,13 @@ bool Flood::was_refused_by_guard(const Shot& shot, Outcome outcome) const {
   return lost && !shot.reached_point && shot.origin->strained(colour());
 }
 
+void Flood::note_failure(Target& target) const {
+  if (++target.failures >= kFailuresBeforeRest) target.resting_until = loop_.now() + kRest;
+}
+
 void Flood::fail(Shot& shot, Setback setback) {
   if (setback == Setback::kRendezvous) return repeat_or_finish(shot, Outcome::kRendezvousLost);
-  if (++shot.target->failures >= kFailuresBeforeRest)
-    shot.target->resting_until = loop_.now() + kRest;
+  note_failure(*shot.target);
   if (setback == Setback::kSilent || setback == Setback::kSlow)
     return repeat_or_finish(shot, Outcome::kUnheard);
   if (setback != Setback::kUnreachable) return repeat_or_finish(shot, Outcome::kGone);
@@ -196,28 +232,32 @@ void Flood::fail(Shot& shot, Setback setback) {
 }
 
 void Flood::repeat_or_finish(Shot& shot, Outcome outcome) {
-  if (!shot.sent || shot.repeats == kMostRepeats ||
-      loop_.now() - *shot.sent >= Ledger::kLongestWait) {
+  if (!may_try_again(shot) || shot.introduction->repeats == kMostRepeats)
     return finish(shot, outcome);
-  }
   if (shot.reached_point) ledger_.time_from_point(outcome, loop_.now() - *shot.reached_point);
-  ledger_.repeat(outcome, to_hex(shot.target->point.relay.bytes));
-  if (was_refused_by_guard(shot, outcome)) ledger_.count_refused_repeat();
+  count_repeat(shot, outcome);
   shot.effort = 0;
   shot.reached_point.reset();
-  shot.limit.start(doubled(kRepeatPause, shot.repeats++, kRest), [this, &shot] {
-    shot.target = next_target();
+  shot.due.stop();
+  shot.limit.start(doubled(kRepeatPause, shot.introduction->repeats++, kRest), [this, &shot] {
+    shot.target = next_target(shot.target.get());
     introduce(shot);
-    await_reply(shot);
+    await_point(shot);
   });
+}
+
+void Flood::count_repeat(const Shot& shot, Outcome outcome) {
+  ledger_.repeat(outcome, to_hex(shot.target->point.relay.bytes));
+  if (was_refused_by_guard(shot, outcome)) ledger_.count_refused_repeat();
 }
 
 void Flood::leave(Shot& shot) {
   stop_preparing(shot);
-  shot.sent = loop_.now();
-  shot.repeats = 0;
+  shot.introduction = std::make_shared<Introduction>(Introduction{loop_.now()});
+  ++tries_under_way_;
+  shot.hedged = false;
   shot.reached_point.reset();
-  await_reply(shot);
+  await_point(shot);
   ledger_.open(shot.effort);
 }
 
@@ -227,15 +267,27 @@ void Flood::stop_preparing(Shot& shot) {
 
 void Flood::settle(Shot& shot, Outcome outcome) {
   shot.limit.stop();
+  shot.due.stop();
   if (shot.reached_point) ledger_.time_from_point(outcome, loop_.now() - *shot.reached_point);
+  const auto introduction = std::exchange(shot.introduction, nullptr);
+  const Duration wait = loop_.now() - introduction->sent;
+  const bool answered = outcome == Outcome::kServed || outcome == Outcome::kBusy;
+  --tries_under_way_;
+  const bool others_go_on = --introduction->tries_under_way > 0;
+  if (introduction->settled || (others_go_on && !answered)) {
+    // So a hedge hides no try that would by itself have unbalanced the ledger.
+    if (!answered || wait > Ledger::kLongestWait) count_repeat(shot, outcome);
+    return;
+  }
+  introduction->settled = true;
   if (was_refused_by_guard(shot, outcome)) ledger_.count_refused_by_guard();
   if (outcome == Outcome::kSilent && !shot.reached_point && !shot.introducer->has_left())
     ledger_.count_unsent();
-  ledger_.close(outcome, shot.effort > 0, loop_.now() - *std::exchange(shot.sent, std::nullopt));
+  ledger_.close(outcome, shot.effort > 0, wait);
 }
 
 void Flood::finish(Shot& shot, Outcome outcome) {
-  if (shot.sent) {
+  if (shot.introduction) {
     settle(shot, outcome);
   } else {
     // A greeting for one that was told busy is a second reply, and unbalances the ledger.

@@ -18,7 +18,8 @@ bool is_test_network(const NetworkFile& network);
 // without opening a stream. After busy, the rendezvous is kept for a later introduction.
 //
 // After any other setback it does as a client would, and tries again on new circuits, at another
-// point if this one has failed. The ledger counts those repeats apart.
+// point if this one has failed. The ledger counts those repeats apart. It also hedges a try that is
+// overdue, but unlike a client it follows every try to its end.
 class Flood {
  public:
   struct Options {
@@ -58,20 +59,30 @@ class Flood {
     int failures = 0;
     Time resting_until{};
   };
+  // What the ledger counts once, however many tries it takes.
+  struct Introduction {
+    Time sent;
+    int repeats = 0;
+    int tries_under_way = 1;
+    bool settled = false;
+  };
+  // One try, and then its repeats.
   struct Shot {
     Shot(Scheduler& scheduler, std::shared_ptr<Target> aim)
-        : target(std::move(aim)), limit(scheduler) {}
+        : target(std::move(aim)), limit(scheduler), due(scheduler) {}
     std::shared_ptr<Target> target;
     Origin* origin = nullptr;
     std::unique_ptr<Introducer> introducer;
     puzzle::Effort effort = 0;
     // Set while it is owed an outcome.
-    std::optional<Time> sent;
-    int repeats = 0;
+    std::shared_ptr<Introduction> introduction;
+    // Another has started beside it, and makes any repeats.
+    bool hedged = false;
     bool preparing = false;
     // When the point said that it held this try.
     std::optional<Time> reached_point;
     Timer limit;
+    Timer due;
   };
 
   Colour colour() const { return other(colour_of(options_.service)); }
@@ -80,10 +91,15 @@ class Flood {
   void aim(const Fetched& descriptor);
   void tick();
   void fire();
-  std::shared_ptr<Target> next_target();
+  std::shared_ptr<Target> next_target(const Target* failed = nullptr);
   void introduce(Shot& shot);
+  void await_point(Shot& shot);
   void await_reply(Shot& shot);
+  bool may_try_again(const Shot& shot) const;
+  void hedge(Shot& shot);
+  void count_repeat(const Shot& shot, Outcome outcome);
   bool was_refused_by_guard(const Shot& shot, Outcome outcome) const;
+  void note_failure(Target& target) const;
   void fail(Shot& shot, Setback setback);
   void repeat_or_finish(Shot& shot, Outcome outcome);
   void leave(Shot& shot);
@@ -106,6 +122,7 @@ class Flood {
   Ledger ledger_;
   std::optional<Time> began_;
   std::uint64_t fired_ = 0;
+  std::size_t tries_under_way_ = 0;
   std::size_t turn_ = 0;
   std::size_t solving_ = 0;
   Timer tick_{loop_};

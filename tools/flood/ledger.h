@@ -36,7 +36,9 @@ class Ledger {
   static constexpr Duration kLongestWait = 10s;
 
   void open(unsigned effort);
-  // A try at that point ended so, and the introduction is sent again.
+  void count_hedge() { ++hedges_; }
+  // A try at that point ended so, and another gives the introduction its outcome. One that was
+  // served or told busy is counted only if that was late.
   void repeat(Outcome outcome, const std::string& point);
   // The wait counts from the first try.
   void close(Outcome outcome, bool paid, Duration wait);
@@ -50,7 +52,6 @@ class Ledger {
   // A try has ended, that long after the point said that it held it.
   void time_from_point(Outcome outcome, Duration wait);
 
-  std::uint64_t outstanding() const { return sent_ - waits_.size(); }
   // Every one was served or told busy, once and within kLongestWait.
   bool balanced() const;
   Json summary() const;
@@ -60,6 +61,7 @@ class Ledger {
   std::uint64_t count(Outcome outcome) const { return counts_[static_cast<std::size_t>(outcome)]; }
 
   std::uint64_t sent_ = 0;
+  std::uint64_t hedges_ = 0;
   std::uint64_t surplus_ = 0;
   std::uint64_t silent_at_point_ = 0;
   std::uint64_t unsent_ = 0;

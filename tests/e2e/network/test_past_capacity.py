@@ -121,7 +121,8 @@ def test_a_flood_that_fills_the_relays_leaves_nobody_unanswered_or_starved(tmp_p
     assert ledger["silent_at_point"] == 0 and ledger["longest_from_point_s"] <= 9.5, ledger
     assert honest["served"] >= 0.95 * honest["started"], honest
     with promised():
-        assert ledger["silent"] == 0 and honest["served"] == honest["started"], (ledger, honest)
+        assert ledger["silent"] == ledger["repeated"]["silent"] == 0, ledger
+        assert honest["served"] == honest["started"], honest
 
 
 @known_issue
@@ -133,7 +134,8 @@ def test_a_flood_from_many_clients_starves_nobody(tmp_path):
     assert honest["served"] > honest["started"] / 2 and not ledger["surplus"], (ledger, honest)
     assert ledger["silent_at_point"] == 0 and ledger["longest_from_point_s"] <= 9.5, ledger
     with promised():
-        assert ledger["silent"] == 0 and honest["served"] == honest["started"], (ledger, honest)
+        assert ledger["silent"] == ledger["repeated"]["silent"] == 0, ledger
+        assert honest["served"] == honest["started"], honest
 
 
 def test_a_flood_that_fills_the_relays_fails_no_owed_fetch(tmp_path):
