@@ -173,9 +173,23 @@ void Director::strike_nodes(const FaultPlan& fault) {
     note_harm(*member, fault, end_of(fault));
     fault.kind == Kind::kKill ? kill(*member, fault.empties_disk) : freeze(*member, true);
   }
+  if (fault.kind == Kind::kThrottle) throttle(fault, struck);
   at(end_of(fault), [this, &fault, struck] {
     for (Member* member : struck)
       fault.kind == Kind::kKill ? start(*member) : freeze(*member, false);
+  });
+}
+
+// From the start of a cycle, with the nodes frozen.
+void Director::throttle(const FaultPlan& fault, const std::vector<Member*>& struck) {
+  const Time next = cast_.fabric.now() + fault.cycle;
+  at(next - scaled(fault.cycle, fault.running), [struck] {
+    for (Member* member : struck) freeze(*member, false);
+  });
+  if (next >= end_of(fault)) return;
+  at(next, [this, &fault, struck] {
+    for (Member* member : struck) freeze(*member, true);
+    throttle(fault, struck);
   });
 }
 

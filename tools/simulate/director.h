@@ -28,6 +28,7 @@ class Director {
   void plan(const FaultPlan& fault);
   void strike_machines(const FaultPlan& fault);
   void strike_nodes(const FaultPlan& fault);
+  void throttle(const FaultPlan& fault, const std::vector<Member*>& struck);
   void split(const FaultPlan& fault);
   void copy_hellos(const FaultPlan& fault);
   void revoke(const FaultPlan& fault);

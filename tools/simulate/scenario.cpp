@@ -267,11 +267,12 @@ class Reading {
         {"promise"},
         {"count", "share", "apart"},
         {"count", "share"},
-        {"count"}};
-    const std::size_t place = required(
-        table, "kind",
-        choice(table, "kind",
-               {"cut", "line", "freeze", "kill", "churn", "sabotage", "split", "copy", "revoke"}));
+        {"count"},
+        {"count", "share", "apart", "role", "running", "cycle_ms"}};
+    const std::size_t place = required(table, "kind",
+                                       choice(table, "kind",
+                                              {"cut", "line", "freeze", "kill", "churn", "sabotage",
+                                               "split", "copy", "revoke", "throttle"}));
     std::vector<std::string_view> keys = own_keys[place];
     keys.insert(keys.end(), {"kind", "at_s", "until_s", "machines"});
     table.allow(keys);
@@ -295,6 +296,10 @@ class Reading {
     if (fault.kind == Kind::kCut || fault.kind == Kind::kLine || fault.kind == Kind::kSplit) {
       const std::size_t group = required(table, "machines", fault.machines);
       if (fault.count > made.machines[group].count) table.fail("count", "is more than there are");
+    }
+    if (fault.kind == Kind::kThrottle) {
+      fault.running = required(table, "running", number(table, "running", 1e-6, 1));
+      fault.cycle = required(table, "cycle_ms", span(table, "cycle_ms", 1ms, 1));
     }
     if (fault.kind == Kind::kSabotage) {
       fault.promise = static_cast<FaultPlan::Promise>(

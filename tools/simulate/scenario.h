@@ -61,7 +61,8 @@ struct FaultPlan {
     kSabotage,
     kSplit,
     kCopy,
-    kRevoke
+    kRevoke,
+    kThrottle
   };
   enum class Promise : std::uint8_t {
     kFetchable,
@@ -87,6 +88,9 @@ struct FaultPlan {
   // Whether requests from or to its victims are counted apart.
   bool apart = true;
   Line line;
+  // A throttled node runs for this share of each cycle.
+  double running = 1;
+  Duration cycle{};
   Promise promise = Promise::kFetchable;
 };
 
