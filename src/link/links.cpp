@@ -191,7 +191,7 @@ Links::Load Links::load(const NodeId& id) const {
           .cell_time = cells.cell_time(),
           .backlog = cells.backlog(loop_.now()),
           .quickest = link->quickest(),
-          .queue = std::max(round_trip - link->quickest(), 0ns),
+          .queue = round_trip - link->quickest(),
           .unfinished = link->stream_->unfinished()};
 }
 

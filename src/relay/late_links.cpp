@@ -11,7 +11,7 @@ constexpr int kSamplesRemembered = 32;
 // So that one slow neighbour says little of the rest.
 constexpr Duration kLongestSample = 100ms;
 constexpr int kQueuesInMargin = 8;
-// A link that was opened while its peer was slow has no quick sample.
+// A link that was opened while its line was full has no quick sample.
 constexpr int kFarthestLink = 4;
 constexpr int kRoundTripsForReply = 2;
 // TCP's handshake and the link's.
@@ -32,8 +32,13 @@ bool LateLinks::heard_since(const NodeId& peer, Time since) const {
   return quiet && scheduler_.now() - *quiet > since;
 }
 
+// A link is seldom timed after its dial, when either process may have been behind. TCP's round trip
+// has none of that, but may end at a proxy, so it counts only down to what is usual.
 Duration LateLinks::round_trip(const NodeId& peer) const {
-  return std::min(links_.quickest(peer).value_or(usual_), kFarthestLink * usual_ + kSlack);
+  const Duration quickest = links_.quickest(peer).value_or(usual_);
+  if (quickest <= usual_) return quickest;
+  const Duration by_tcp = quickest + links_.load(peer).queue;
+  return std::min({quickest, std::max(by_tcp, usual_), kFarthestLink * usual_ + kSlack});
 }
 
 Duration LateLinks::margin() const { return kQueuesInMargin * queue_; }
@@ -44,9 +49,9 @@ bool LateLinks::errs_often() const {
 
 void LateLinks::note_answer(const NodeId& peer, Duration taken) {
   samples_ = std::min(samples_ + 1, kSamplesRemembered);
-  const Duration least = round_trip(peer);
+  const Duration least = std::min(round_trip(peer), taken);
   usual_ += (least - usual_) / samples_;
-  queue_ += (std::clamp(taken - least, 0ns, kLongestSample) - queue_) / kSamplesRemembered;
+  queue_ += (std::min(taken - least, kLongestSample) - queue_) / kSamplesRemembered;
 }
 
 void LateLinks::Watch::await_reply(Task late) {
