@@ -13,6 +13,7 @@ constexpr Duration kSampleGap = 1s;
 constexpr Duration kLookGap = 50ms;
 constexpr Duration kTrialGap = 5s;
 constexpr double kPartsOfWeight = 4;
+constexpr int kPartsOfLateness = 8;
 // A guard is tested again before the load has used up its room, and for more than that needs.
 constexpr double kProofAhead = 1.5;
 constexpr double kProofTimesLoad = 4;
@@ -174,6 +175,7 @@ bool Failover::awaits_guard(const PinHop& pin) const {
 }
 
 bool Failover::is_excused(const PinHop& pin) const {
+  if (load_.has_other_loops()) return true;
   // Nobody is waiting, and idle clients are so many that their trials would be a load of their own.
   if (context_.followers.empty() && context_.carriers.empty()) return true;
   // In an overload every pin is late, and moves would only add to it.
@@ -208,14 +210,17 @@ bool Failover::begin_trial(const PinHop& pin, const RelayInfo& other) {
   const Links::Load link = context_.links.load(pin.guard);
   const double load = std::max(link.peak, lately);
   if (!load_.is_usual(pin.guard, std::max(link.rate, lately))) return false;
-  if (!load_.has_room(pin.guard, load) || load >= most_load(pin)) return false;
+  if (!load_.has_room(pin.guard, load) || load_.is_heavy_beside(pin.guard)) return false;
+  if (load + (pin.is_guard() ? 0 : load_.peak_beside(pin.guard)) >= most_load(pin)) return false;
   if (pin.is_guard() && !context_.links.quickest(other.id) && !may_dial(pin.guard)) return false;
   const double rate = std::max(2 * load, policy_.least_rate);
   const PinHop rival{pin.is_guard() ? other.id : pin.guard, other.id};
-  // It must save half of the delay. If it is late by its own standard, the queue is everywhere.
+  // It must save half of the delay. If it is late by its own standard, the queue is everywhere,
+  // unless that is a small part of the late pin's.
   const Duration saving = health_.lateness(pin) / 2;
-  const auto is_prompt = [this, rival, saving](Duration taken) {
-    return health_.lateness(rival) <= saving && taken <= quickest(rival) + policy_.limit / 2;
+  const Duration allowed = std::max(policy_.limit / 2, health_.lateness(pin) / kPartsOfLateness);
+  const auto is_prompt = [this, rival, saving, allowed](Duration taken) {
+    return health_.lateness(rival) <= saving && taken <= quickest(rival) + allowed;
   };
   suspects_.at(pin).trial = std::make_unique<PinTrial>(
       context_,

@@ -92,6 +92,8 @@ class Origin {
   // The node has cut its own links, which are about to hear of it. No guard is to blame, and what
   // failed before may work now.
   void note_links_cut();
+  // Other loops share its pins. Their load could make one late, so it passes none over itself.
+  void note_other_loops() { guards_.load().note_other_loops(); }
   // See GuardFeeds.
   void rejoin(GuardFeeds::Rejoined done) { feeds_.rejoin(std::move(done)); }
   // Whether it has a roster and a stem of each colour that it needs; if not, why not.

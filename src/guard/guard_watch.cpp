@@ -19,6 +19,8 @@ constexpr Duration kMarkedQuiet = 5s;
 constexpr Duration kLostPacket = 1s;
 // A packet that a full queue drops twice arrives about this many times that queue late.
 constexpr int kQueuesInBackOff = 8;
+// One or two may only have met a gap between stalls.
+constexpr int kAnswersAfterStall = 3;
 
 // How long a guard with that round trip may take to answer.
 Duration patience(Duration round_trip) { return PinLoad::kStall + 4 * round_trip; }
@@ -148,13 +150,18 @@ Duration GuardWatch::longest_pause() const { return std::max(spread_(), kLongest
 
 // After its own outage a node would otherwise dial all its standbys too, just when its line is
 // fullest. One that is forgotten is tried again before it takes over. A host needs its second.
+// So does a client whose first is passed over, since it would go back to one that it forgot.
 bool GuardWatch::is_spared(const RelayInfo& guard) const {
   if (!probes_.contains(guard.id) || choice_.none_answers(guard.colour)) return false;
   const RelayInfo& first = *choice_.current(guard.colour);
   if (!choice_.suffices(first)) return false;
-  if (spread_() == 0s && guard.id != choice_.pinned(guard.colour).pins.back().id) return false;
+  const auto& pins = choice_.pinned(guard.colour).pins;
+  if (spread_() == 0s && guard.id != pins.back().id) return false;
+  if (pins.size() > 1 && guard.id == pins[1].id &&
+      choice_.is_passed_over(PinHop::of_guard(first.id)))
+    return false;
   const auto place = [&](const NodeId& id) {
-    return std::ranges::find(choice_.pinned(guard.colour).pins, id, &PinnedRelays::Pin::id);
+    return std::ranges::find(pins, id, &PinnedRelays::Pin::id);
   };
   return first.up() && place(first.id) < place(guard.id);
 }
@@ -167,28 +174,47 @@ void GuardWatch::probe(const NodeId& guard) {
   entry.stage = Stage::kAsking;
   const Colour colour = relay->colour;
   const auto round_trip = links_.round_trip(guard);
-  await_answer(guard, colour,
-               scheduler_.now() + (round_trip ? patience(*round_trip) : kDialPatience));
-  links_.probe(
-      peer_of(*relay), lifetime_.guard([=, this, &entry, asked = scheduler_.now()](bool alive) {
-        // A stall can outlast the link, so the guard is judged by the next dial.
-        if (!alive && load_.forget_queue(guard)) return probe(guard);
-        const bool was_outrun = has_failed(guard) && entry.is_overdue();
-        health_.note_probe(PinHop::of_guard(guard), alive);
-        if (alive) {
-          probes_.erase(guard);
-          if (was_outrun) on_returned(guard);
-          return outrun(colour, (scheduler_.now() - asked) / (round_trip ? 1 : 2));
-        }
-        entry.stage = is_idle(colour) ? Stage::kPutOff : Stage::kPausing;
-        if (any_overdue(colour)) try_standby(colour);
-        entry.pause = entry.pause == 0s ? std::max<Duration>(spread_() / kFirstPauseInSpread, 250ms)
-                                        : std::min(2 * entry.pause, longest_pause());
-        // Spread out, or all who lost a guard together would come back to it together.
-        entry.timer.start(
-            random_.between(entry.pause / 2, entry.pause) + draw_rest(colour).value_or(0s),
-            [this, guard] { probe(guard); });
-      }));
+  const auto quickest = links_.quickest(guard);
+  const Time asked = scheduler_.now();
+  await_answer(guard, colour, asked + (round_trip ? patience(*round_trip) : kDialPatience));
+  links_.probe(peer_of(*relay), lifetime_.guard([=, this, &entry](bool alive) {
+    // A stall can outlast the link, so the guard is judged by the next dial.
+    if (!alive && load_.forget_queue(guard)) return probe(guard);
+    if (!alive) {
+      health_.note_probe(PinHop::of_guard(guard), false);
+      return pause(guard, colour);
+    }
+    const Duration trip = (scheduler_.now() - asked) / (round_trip ? 1 : 2);
+    if (has_failed(guard) && entry.is_overdue()) {
+      entry.answers_owed = kAnswersAfterStall;
+      on_returned(guard);
+    } else if (entry.answers_owed > 0) {
+      entry.answers_owed =
+          is_prompt(trip, quickest.value_or(trip)) ? entry.answers_owed - 1 : kAnswersAfterStall;
+    }
+    // Any guard is better than none.
+    if (entry.answers_owed > 0 && !choice_.none_answers(colour)) return pause(guard, colour);
+    health_.note_probe(PinHop::of_guard(guard), true);
+    probes_.erase(guard);
+    outrun(colour, trip);
+  }));
+}
+
+// Not by the link's mean, which has learnt the stalls. If it is much quicker than the quickest,
+// that was timed in a stall too. A full line must not keep this node away.
+bool GuardWatch::is_prompt(Duration round_trip, Duration quickest) const {
+  return std::chrono::abs(round_trip - quickest) <= PinLoad::kStall / 5 + 2 * load_.longest_queue();
+}
+
+void GuardWatch::pause(const NodeId& guard, Colour colour) {
+  Probe& entry = probes_.at(guard);
+  entry.stage = is_idle(colour) ? Stage::kPutOff : Stage::kPausing;
+  if (any_overdue(colour)) try_standby(colour);
+  entry.pause = entry.pause == 0s ? std::max<Duration>(spread_() / kFirstPauseInSpread, 250ms)
+                                  : std::min(2 * entry.pause, longest_pause());
+  // Spread out, or all who lost a guard together would come back to it together.
+  entry.timer.start(random_.between(entry.pause / 2, entry.pause) + draw_rest(colour).value_or(0s),
+                    [this, guard] { probe(guard); });
 }
 
 // A dial shows this node's address to one more relay, so it waits while a queue of the node's own
@@ -198,8 +224,9 @@ void GuardWatch::await_answer(const NodeId& guard, Colour colour, Time due) {
   probes_.at(guard).timer.start_at(now < due ? due : now + PinLoad::kStall / 2, [=, this] {
     if (has_failed(guard) || load_.is_behind_queue(guard)) return;
     const RelayInfo* next = untried_standby(colour);
+    const Duration queue = std::max(load_.longest_queue(), load_.longest_queue(guard));
     if (next != nullptr && !links_.round_trip(next->id) &&
-        scheduler_.now() < due + kQueuesInBackOff * load_.longest_queue()) {
+        scheduler_.now() < due + kQueuesInBackOff * queue) {
       return await_answer(guard, colour, due);
     }
     probes_.at(guard).stage = Stage::kOverdue;

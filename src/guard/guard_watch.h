@@ -8,7 +8,8 @@
 
 namespace lh {
 
-// Probes guards for PinHealth. One that has failed is tried until it is back.
+// Probes guards for PinHealth. One that has failed is tried until it is back. One that stalls again
+// and again answers every ping in the end, so a late answer does not bring it back.
 class GuardWatch {
  public:
   // Tries of a guard that has failed grow up to 10 s apart, or up to `spread` if that is more.
@@ -69,6 +70,8 @@ class GuardWatch {
     bool is_overdue() const { return stage == Stage::kOverdue || stage == Stage::kRedialling; }
     Stage stage = Stage::kResting;
     Duration pause{};
+    // Once a standby has outrun it: how many more it must give promptly, in a row.
+    int answers_owed = 0;
     Timer timer;
   };
   using Stage = Probe::Stage;
@@ -86,6 +89,8 @@ class GuardWatch {
   bool is_marked_and_linked(const NodeId& guard) const;
   void watch_marked(const NodeId& guard);
   void probe(const NodeId& guard);
+  bool is_prompt(Duration round_trip, Duration quickest) const;
+  void pause(const NodeId& guard, Colour colour);
   void await_answer(const NodeId& guard, Colour colour, Time due);
   const RelayInfo* untried_standby(Colour colour) const;
   void try_standby(Colour colour);

@@ -40,6 +40,7 @@ class PinChoice {
 
   // The vanguards that may follow that guard.
   std::vector<PinHop> behind(const NodeId& guard) const;
+  bool is_passed_over(const PinHop& pin) const;
   // It is a vanguard that is silent or passed over, and a better one is behind the same guard.
   bool avoids(const PinHop& vanguard) const;
   // It is silent or passed over while another has its work, or it is no longer a pinned guard.
@@ -64,7 +65,6 @@ class PinChoice {
 
   bool is_silent(const NodeId& guard) const { return health_.is_silent(PinHop::of_guard(guard)); }
   bool is_held(const PinHop& pin) const;
-  bool is_passed_over(const PinHop& pin) const;
   bool yields_to_partner(const NodeId& guard) const;
   const RelayInfo* if_allowed(Colour colour, const NodeId& guard) const;
   template <class Unfit>

@@ -13,6 +13,13 @@ constexpr double kIdle = 20;
 constexpr Duration kLeastQueue = 50ms;
 constexpr Duration kQueueLasts = 20s;
 constexpr Duration kUsualMemory = 10s;
+// More than one visit leaves on a link whose room is untested.
+constexpr Duration kBacklogOfTransfer = 5s;
+
+// A line whose queue is short drops packets, and TCP's round trip shows little.
+bool may_fill_line(const Links::Load& load) {
+  return load.backlog > (load.room > 0 ? PinLoad::kStall : kBacklogOfTransfer);
+}
 
 }  // namespace
 
@@ -35,11 +42,27 @@ bool PinLoad::is_usual(const NodeId& guard, double load) {
   return load < std::max(kLight, 2 * records_[guard].usual);
 }
 
+// An idle link's rate is as old as its last cell, but its peak fades.
+bool PinLoad::is_heavy_beside(const NodeId& guard) {
+  return std::ranges::any_of(links_.loads(), [&](const Links::Load& load) {
+    return load.peer != guard &&
+           !(has_room(load.peer, load.peak) && is_usual(load.peer, std::min(load.rate, load.peak)));
+  });
+}
+
+double PinLoad::peak_beside(const NodeId& guard) const {
+  double sum = 0;
+  for (const Links::Load& load : links_.loads()) sum += load.peer != guard ? load.peak : 0;
+  return sum;
+}
+
 Duration PinLoad::longest_queue(const NodeId& except) const {
   Duration longest{};
   for (const Links::Load& load : links_.loads()) {
     if (load.peer != except && load.queue >= kLeastQueue && load.backlog > load.queue)
       longest = std::max(longest, load.queue);
+    if (except != NodeId{} && load.peer != except && may_fill_line(load))
+      longest = std::max(longest, kStall);
   }
   return longest;
 }
@@ -68,7 +91,12 @@ std::optional<Links::Load> PinLoad::queued_link(const NodeId& guard) const {
   for (const Links::Load& load : own.rate >= kIdle ? std::vector{own} : links_.loads()) {
     if (load.queue >= kLeastQueue) return own.queue >= kLeastQueue ? own : load;
   }
-  return std::nullopt;
+  // A host does not test a light link, and must not be slow to leave a guard beside one.
+  const auto fills_line = [&](const Links::Load& load) {
+    return load.peer != guard && may_fill_line(load) &&
+           (load.room > 0 || load.peak > kLight * 2 / 3);
+  };
+  return std::ranges::any_of(links_.loads(), fills_line) ? std::optional(own) : std::nullopt;
 }
 
 }  // namespace lh

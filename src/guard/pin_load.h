@@ -23,8 +23,15 @@ class PinLoad {
   // Whether that load is light, or under twice what they have lately carried while prompt. The room
   // may be from a better hour.
   bool is_usual(const NodeId& guard, double load);
+  // The other guards' links share this node's line and its vanguards. Whether one of them carries
+  // more than is usual or than it has room for, and their peaks together.
+  bool is_heavy_beside(const NodeId& guard);
+  double peak_beside(const NodeId& guard) const;
+  // Other loops use the same pins, and their load is not seen here.
+  void note_other_loops() { has_other_loops_ = true; }
+  bool has_other_loops() const { return has_other_loops_; }
   // The longest that TCP shows on a link whose load could have made it, or 0. It may be on this
-  // node's line, and so hold up the other colour's guard too.
+  // node's line. Beside a guard, any link that carries more than its room counts as a stall.
   Duration longest_queue(const NodeId& except = {}) const;
 
   // A load that fills a line loses packets, and TCP then waits for a multiple of the queue that it
@@ -50,6 +57,7 @@ class PinLoad {
   const Scheduler& clock_;
   const Links& links_;
   std::map<NodeId, Record> records_;
+  bool has_other_loops_ = false;
 };
 
 }  // namespace lh

@@ -68,6 +68,7 @@ void ExtraLoops::each(const std::function<void(Node&)>& task) {
 
 void ExtraLoops::start_hosts() {
   started_ = true;
+  first_.origin().note_other_loops();
   Host::Options options = options_;
   options.pins = first_.origin().pins();
   options.id = first_.id();
@@ -76,6 +77,7 @@ void ExtraLoops::start_hosts() {
   each([&](Node& node) {
     options.id = next_loop(*options.id);
     Host& host = node.start_host({}, options);
+    host.origin().note_other_loops();
     node.follow(*options.pins, roster);
     host.origin().roster().restore_clock(first_.origin().roster().clock_memory());
   });

@@ -41,15 +41,31 @@ class LatePins {
     return relays;
   }
   void set_packets(const NodeId& relay, double a_second) {
-    const auto id = [](const Member& member) { return member.history.id; };
-    std::ranges::find(network_.cast.members, relay, id)
-        ->node.machine.set_line({.packets = a_second});
+    member(relay).node.machine.set_line({.packets = a_second});
   }
+  // From now on it runs only for the end of each cycle.
+  void throttle(const NodeId& relay, Duration cycle, Duration running) {
+    cycle_of(timers_.emplace_back(network_.cast.fabric), *member(relay).process, cycle, running);
+  }
+  void freeze(const NodeId& relay) { member(relay).process->freeze(true); }
+  void freeze_authority() { network_.cast.members.front().process->freeze(true); }
   void wait(Duration span) { network_.run_for(span); }
 
   std::vector<NodeId> guards;
 
  private:
+  Member& member(const NodeId& relay) {
+    const auto id = [](const Member& each) { return each.history.id; };
+    return *std::ranges::find(network_.cast.members, relay, id);
+  }
+  static void cycle_of(Timer& timer, Process& process, Duration cycle, Duration running) {
+    process.freeze(true);
+    timer.start(cycle - running, [=, &timer, &process] {
+      process.freeze(false);
+      timer.start(running, [=, &timer, &process] { cycle_of(timer, process, cycle, running); });
+    });
+  }
+
   template <class Inside>
   void watch(const Member& member) {
     const Acting acting(member.node);
@@ -66,6 +82,7 @@ class LatePins {
   int served_ = 0;
   std::uint8_t identity_ = 0;
   SmallNetwork network_{1};
+  std::list<Timer> timers_;
 };
 
 constexpr double kFewPackets = 15;
@@ -84,6 +101,30 @@ TEST_P(AnOrigin, UsesItsSecondGuardWhileTheFirstIsLate) {
   pins.wait(GetParam() == Role::kHost ? 2min : 10min);
   EXPECT_EQ(pins.visit(4), 4);
   EXPECT_THAT(pins.used(0), Each(pins.guards[0]));
+}
+
+// Each answers every ping in the end. The roster has no say.
+TEST_P(AnOrigin, StaysWithItsThirdGuardWhileTheFirstTwoKeepStalling) {
+  LatePins pins(GetParam());
+  pins.freeze_authority();
+  pins.throttle(pins.guards[0], 4s, 120ms);
+  pins.throttle(pins.guards[1], 3300ms, 30ms);
+  pins.visit(40);
+  EXPECT_EQ(pins.visit(60), 60);
+  EXPECT_THAT(pins.used(0), Each(pins.guards[2]));
+}
+
+TEST_P(AnOrigin, DoesNotGoBackToASecondGuardThatHasFrozen) {
+  LatePins pins(GetParam());
+  pins.freeze_authority();
+  pins.set_packets(pins.guards[0], kFewPackets);
+  pins.visit(20);
+  ASSERT_EQ(pins.used(0).back(), pins.guards[1]);
+  pins.set_packets(pins.guards[0], 0);
+  pins.freeze(pins.guards[1]);
+  pins.visit(20);
+  EXPECT_EQ(pins.visit(80), 80);
+  EXPECT_THAT(pins.used(0), Each(Ne(pins.guards[1])));
 }
 
 TEST_P(AnOrigin, LeavesALateVanguardAndKeepsItsGuard) {
