@@ -64,6 +64,39 @@ Tuning runs last 30 s, on seeds 1 to 4. Each cell is one run unless it says othe
 - A point trusted a host's "behind" for ever, and one late hello makes a host say that. It now lasts 10 s.
 - A hedge for a signal forks from the same trunk, which takes 0.15 s longer than a stem from the stock. That is the price of letting no later hop ask for another vanguard. The other way was not measured.
 
+## Why real machines showed no gain
+
+We traced every circuit of `throttled` on real processes, with [throwaway code](late-signals-trace.patch). `steady` had started, 719 of 728 waits for a stalled relay were told, and the budget refused no hedge.
+This is one run of 3,648 visits on eight cores, with a p99 of 2.04 s. The simulation, which now has the same fault, gave 1.91 and 1.89.
+
+| The stalled relay was | Visits | Over 1.6 s | p50, s |
+|---|---|---|---|
+| Nowhere | 3,142 | 2 | 0.98 |
+| **The client's guard** | 53 | 53 | 2.00 |
+| On the host's circuit to its point | 54 | 19 | 1.41 |
+| The client's vanguard | 79 | 9 | 1.25 |
+| On the host's join | 20 | 7 | 1.3 to 1.6 |
+| A seat | 47 | 3 | 1.15 |
+| The point | 46 | 2 | 1.43 |
+| The client's middle | 115 | 2 | 1.19 |
+| The rendezvous point | 52 | 2 | 1.22 |
+
+On four cores the p99 was 3.0 s, and signals came after the client's own hedge. Those cores were starved only in the warm-up, when every relay dials every other. **A link kept the time of its dial as its quickest round trip,** since a relay seldom pings, and the relay's mean was made of those.
+A cluster's warm-up is starved in the same way, so this is the likely cause there. It was not traced there.
+
+| On four cores, one run each | A relay's wait: p50; p75; p90, s | Visits over 1.6 s at a point; a middle | p99, s |
+|---|---|---|---|
+| Before | 0.11; 0.20; 0.70 | 21 of 63; 25 of 236 | 3.00 |
+| With TCP's round trip and the answers as bounds | 0.10; 0.11; 0.12 | Under 2; 3 of 117 | 2.25 |
+
+TCP's round trip alone would be next to nothing behind a proxy, so it counts only down to the relay's mean.
+
+Three ideas were dropped on paper.
+
+- **Saying at once that a link is already late.** Among 3,000 relays a pair sees a handshake about once a minute, so it would seldom know.
+- **A hedge that reuses the lookup's stem** saves 0.15 s, and shows one middle both the seat and the point.
+- **A quicker second guard.** Its 2.0 s is 0.5 of grace, 0.2 of trial, 0.25 to 0.35 for a stem, and the visit. Overlapping the trial saves only its echo, 0.05 s. A shorter grace is within one lost packet, and each dial shows the client's address.
+
 ## Replacing a slow point
 
 A visitor can fill the host's line, its pins and its circuit to the point, and each makes hellos late. So a late hello only prompts a check. The circuit is given up if a probe is overdue while an echo to its last pin is prompt and under five hellos have come.
@@ -75,7 +108,7 @@ It has the budget, the hold under strain, and each step's timer, rounds and limi
 
 ## What is left
 
-- **Guards are now most of the tail.** A client leaves a silent guard after 0.7 s, and needs 1.1 s more, so any second delay passes 2 s. Forking the second guard's trunks during its trial would save 0.2 s.
+- **Guards are now most of the tail.** A client leaves a silent guard after 0.7 s, and needs 1.1 s more, so any second delay passes 2 s.
 - A host with few visits needs 3 to 5 s to notice a frozen guard, and its services have no point meanwhile. Only points behind both guards would cure that.
 - A visit whose relay dies after the meeting takes 2.45 s. That is the p99 of the slice before a fault.
 - A client cannot see a guard or vanguard whose queue comes and goes between two echoes.
