@@ -3,11 +3,11 @@
 #include <unistd.h>
 
 #include <csignal>
-#include <nlohmann/json.hpp>
 #include <regex>
 #include <utility>
 
 #include "base/error.h"
+#include "base/json_object.h"
 #include "base/log.h"
 #include "system/system_loop.h"
 
@@ -100,9 +100,10 @@ Json Daemon::status() const { return completed(role_status_()); }
 
 Json Daemon::health() const { return completed(role_health ? role_health() : role_status_()); }
 
-Json Daemon::completed(const Json& of_role) const {
-  Json answer{{"role", role_}, {"version", LH_VERSION}, {"pid", getpid()}};
-  answer.update(of_role);
+Json Daemon::completed(Json of_role) const {
+  Json answer = object_with_room(of_role.size() + 8);
+  move_members(answer, {{"role", role_}, {"version", LH_VERSION}, {"pid", getpid()}});
+  move_members(answer, std::move(of_role));
   answer["congestion_control"] = loop_.congestion_control();
   if (const auto trouble = disk_ ? disk_->trouble() : std::nullopt) {
     answer.update({{"healthy", false}, {"trouble", *trouble}});
@@ -177,7 +178,7 @@ void Daemon::try_reloading(const DiskDone& done) const {
 }
 
 std::set<std::string> Daemon::trouble_in_status() const {
-  const Json trouble = status().value("trouble", Json());
+  const Json trouble = health().value("trouble", Json());
   if (!trouble.is_string() || trouble.get<std::string>().empty()) return {};
   return {trouble.get<std::string>()};
 }

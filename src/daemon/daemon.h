@@ -93,7 +93,7 @@ class Daemon {
   void try_reloading(const DiskDone& done) const;
   void watch_for_changes();
   void announce_changes(const Json& now);
-  Json completed(const Json& of_role) const;
+  Json completed(Json of_role) const;
   void log_troubles();
 
   std::string role_;

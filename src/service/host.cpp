@@ -2,10 +2,10 @@
 
 #include <fmt/core.h>
 
-#include <nlohmann/json.hpp>
 #include <set>
 
 #include "base/error.h"
+#include "base/json_object.h"
 #include "base/log.h"
 #include "directory/any_key.h"
 #include "wire/codec.h"
@@ -492,8 +492,10 @@ Json Host::report(Json (Service::*of_each)()) const {
   }
   Json services = Json::array();
   for (const auto& [name, entry] : services_) {
-    Json status{{"name", name}};
-    status.update(std::invoke(of_each, entry.service));
+    Json own = std::invoke(of_each, entry.service);
+    Json status = object_with_room(own.size() + 4);
+    status["name"] = name;
+    move_members(status, std::move(own));
     status["private"] = is_private(entry.config);
     if (admits_any_key(entry.config.clients)) status["any_key"] = true;
     for (const auto& [client, key] : entry.clients->list().allowed())
@@ -510,7 +512,8 @@ Json Host::report(Json (Service::*of_each)()) const {
     }
     services.push_back(std::move(status));
   }
-  Json status{{"healthy", !trouble}};
+  Json status = object_with_room(8);
+  status["healthy"] = !trouble;
   if (trouble) status["trouble"] = *trouble;
   if (new_guards_) status[has_lost_guards() ? "warning" : "note"] = kLostGuards;
   status["services"] = std::move(services);

@@ -1,8 +1,7 @@
 // The part of Service that reports to its operator.
 #include <fmt/format.h>
 
-#include <nlohmann/json.hpp>
-
+#include "base/json_object.h"
 #include "service/service.h"
 #include "wire/codec.h"
 
@@ -67,7 +66,7 @@ void Service::ask_for_revocations(std::function<void(const RevocationReach&)> do
 
 Json Service::health() {
   const auto why = trouble();
-  Json health;
+  Json health = object_with_room(4);
   health["address"] = address_;
   health["reachable"] = reachable();
   if (siblings_.superseded()) health["superseded"] = true;

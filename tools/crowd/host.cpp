@@ -57,7 +57,7 @@ class Landlord {
     start_next();
   }
 
-  Json status() const { return host_.status(); }
+  const Host& host() const { return host_; }
 
  private:
   void start_next() {
@@ -105,7 +105,8 @@ int run_host(const Arguments& arguments) {
   const NetworkFile network = load_test_network(arguments);
   Daemon daemon(arguments, "host");
   const Landlord landlord(daemon, arguments, network);
-  return daemon.run([&] { return landlord.status(); });
+  daemon.role_health = [&] { return landlord.host().health(); };
+  return daemon.run([&] { return landlord.host().status(); });
 }
 
 }  // namespace
