@@ -1,5 +1,7 @@
 #include "roster/roster.h"
 
+#include <numeric>
+
 #include "roster/late_marks.h"
 #include "roster/weights.h"
 
@@ -8,6 +10,11 @@ namespace {
 
 // Draws that `accept` may refuse before `pick` looks at every relay.
 constexpr int kQuickTries = 16;
+
+// Of that many equal ranges of ids.
+std::size_t range_of(const NodeId& id, std::size_t ranges) {
+  return std::uint64_t{load<std::uint32_t>(id.bytes)} * ranges >> 32;
+}
 
 }  // namespace
 
@@ -36,6 +43,9 @@ Roster::Roster(RosterState state, std::vector<RingPtr> rings)
   if (!std::ranges::is_sorted(state_.relays, {}, &RelayInfo::id)) {
     std::ranges::sort(state_.relays, {}, &RelayInfo::id);
   }
+  starts_.resize(relays().size() + 2);
+  for (const RelayInfo& relay : relays()) ++starts_[range_of(relay.id, starts_.size() - 1) + 1];
+  std::partial_sum(starts_.begin(), starts_.end(), starts_.begin());
   std::ranges::sort(rings_, {}, &Ring::period);
   const std::vector<std::uint64_t> weights = drawing_weights(state_);
   for (std::size_t purpose = 0; purpose < tables_.size(); ++purpose) {
@@ -51,7 +61,11 @@ Roster::Roster(RosterState state, std::vector<RingPtr> rings)
   }
 }
 
-const RelayInfo* Roster::find(const NodeId& id) const { return find_by_id(state_.relays, id); }
+const RelayInfo* Roster::find(const NodeId& id) const {
+  const std::size_t range = range_of(id, starts_.size() - 1);
+  const std::span few(relays().begin() + starts_[range], relays().begin() + starts_[range + 1]);
+  return find_by_id(few, id);
+}
 
 bool Roster::lists(const NodeId& id) const {
   return find(id) != nullptr || find_by_id(state_.authorities, id) != nullptr;

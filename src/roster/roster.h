@@ -60,6 +60,9 @@ class Roster {
   RosterState state_;
   std::vector<RingPtr> rings_;
   std::array<Table, 5> tables_;
+  // Where each of as many equal ranges of ids as there are relays begins. A search of the whole
+  // list would wait for memory at each of its steps.
+  std::vector<std::uint32_t> starts_;
 };
 
 using RosterPtr = std::shared_ptr<const Roster>;
