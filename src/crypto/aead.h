@@ -30,6 +30,11 @@ class Key {
 std::unique_ptr<Key> expand(Mode mode, const Secret& key);
 // From AWS-LC, which expands a key in half the time and one allocation. Null in a build without it.
 std::unique_ptr<Key> expand_gcm_aws_lc(const Secret& key);
+// GCM for a single message, with the key expanded on the stack where the build has AWS-LC.
+Tag seal_once(const Secret& key, const Nonce& nonce, ByteSpan associated, ByteSpan in,
+              MutableBytes out);
+[[nodiscard]] bool open_once(const Secret& key, const Nonce& nonce, ByteSpan associated,
+                             ByteSpan in, MutableBytes out, Tag tag);
 // From libgcrypt, whose OCB is quicker. Null unless this is an x86-64 with AES instructions.
 std::unique_ptr<Key> expand_ocb_x86(const Secret& key);
 

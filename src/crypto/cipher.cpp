@@ -1,7 +1,9 @@
 #include "crypto/cipher.h"
 
+#include <algorithm>
 #include <cstdlib>
 #include <cstring>
+#include <utility>
 
 #include "crypto/aead.h"
 #include "crypto/hash.h"
@@ -29,20 +31,24 @@ Cipher::~Cipher() = default;
 
 void Cipher::seal(ByteSpan plain, MutableBytes out, ByteSpan associated) {
   if (out.size() != plain.size() + kTagSize) std::abort();
-  const aead::Tag tag =
-      expand().seal(CountedNonce(nonce_), associated, plain, out.first(plain.size()));
+  const CountedNonce nonce(nonce_);
+  const MutableBytes body = out.first(plain.size());
+  aead::Key* const kept = kept_key();
+  const aead::Tag tag = kept != nullptr ? kept->seal(nonce, associated, plain, body)
+                                        : aead::seal_once(key_, nonce, associated, plain, body);
   std::memcpy(out.last(kTagSize).data(), tag.data(), kTagSize);
   advance(plain.size());
-  if (nonce_ < kBusyAfter) rest();
 }
 
 bool Cipher::open(ByteSpan sealed, MutableBytes out, ByteSpan associated) {
   if (sealed.size() != out.size() + kTagSize) return false;
   aead::Tag tag{};
   std::memcpy(tag.data(), sealed.last(kTagSize).data(), kTagSize);
-  const bool genuine =
-      expand().open(CountedNonce(nonce_), associated, sealed.first(out.size()), out, tag);
-  if (nonce_ < kBusyAfter) rest();
+  const CountedNonce nonce(nonce_);
+  const ByteSpan body = sealed.first(out.size());
+  aead::Key* const kept = kept_key();
+  const bool genuine = kept != nullptr ? kept->open(nonce, associated, body, out, tag)
+                                       : aead::open_once(key_, nonce, associated, body, out, tag);
   if (genuine) {
     advance(out.size());
   } else if (!out.empty()) {
@@ -51,23 +57,28 @@ bool Cipher::open(ByteSpan sealed, MutableBytes out, ByteSpan associated) {
   return genuine;
 }
 
-void Cipher::rest() { expanded_.reset(); }
+void Cipher::rest() {
+  expanded_.reset();
+  used_since_rest_ = false;
+}
 
 void Cipher::advance(std::size_t size) {
   ++nonce_;
   if (passed_ >= kBulkAfter) return;
-  passed_ += size;
+  passed_ += static_cast<std::uint32_t>(std::min(size, kBulkAfter));
   if (passed_ < kBulkAfter) return;
   key_ = derive(key_, "bulk cipher", {});
   rest();
 }
 
-aead::Key& Cipher::expand() {
-  if (expanded_) return *expanded_;
+// Null while it is not worth keeping. A link rests after each read or write, most of one frame.
+aead::Key* Cipher::kept_key() {
+  if (expanded_) return expanded_.get();
   const bool bulk = passed_ >= kBulkAfter;
+  if (!bulk && (nonce_ < kBusyAfter || !std::exchange(used_since_rest_, true))) return nullptr;
   expanded_ = bulk ? aead::expand_ocb_x86(key_) : aead::expand_gcm_aws_lc(key_);
   if (!expanded_) expanded_ = aead::expand(bulk ? aead::Mode::kOcb : aead::Mode::kGcm, key_);
-  return *expanded_;
+  return expanded_.get();
 }
 
 }  // namespace lh

@@ -34,13 +34,14 @@ class Cipher {
   void rest();
 
  private:
-  aead::Key& expand();
+  aead::Key* kept_key();
   void advance(std::size_t size);
 
   Secret key_;
   std::uint64_t nonce_;
   // Counts only as far as kBulkAfter.
-  std::size_t passed_ = 0;
+  std::uint32_t passed_ = 0;
+  bool used_since_rest_ = false;
   std::unique_ptr<aead::Key> expanded_;
 };
 

@@ -12,8 +12,9 @@ namespace {
 class GcmKey final : public Key {
  public:
   explicit GcmKey(const Secret& key) {
-    require(EVP_AEAD_CTX_init(&context_, EVP_aead_aes_256_gcm(), key.bytes.data(), key.bytes.size(),
-                              sizeof(Tag), nullptr) == 1);
+    static const EVP_AEAD* const kGcm = EVP_aead_aes_256_gcm();
+    require(EVP_AEAD_CTX_init(&context_, kGcm, key.bytes.data(), key.bytes.size(), sizeof(Tag),
+                              nullptr) == 1);
   }
   ~GcmKey() override { EVP_AEAD_CTX_cleanup(&context_); }
 
@@ -41,12 +42,34 @@ class GcmKey final : public Key {
 
 std::unique_ptr<Key> expand_gcm_aws_lc(const Secret& key) { return std::make_unique<GcmKey>(key); }
 
+Tag seal_once(const Secret& key, const Nonce& nonce, ByteSpan associated, ByteSpan in,
+              MutableBytes out) {
+  return GcmKey(key).seal(nonce, associated, in, out);
+}
+
+bool open_once(const Secret& key, const Nonce& nonce, ByteSpan associated, ByteSpan in,
+               MutableBytes out, Tag tag) {
+  return GcmKey(key).open(nonce, associated, in, out, tag);
+}
+
 }  // namespace lh::aead
 
 #else
 
-std::unique_ptr<lh::aead::Key> lh::aead::expand_gcm_aws_lc(const Secret& /*key*/) {
-  return nullptr;
+namespace lh::aead {
+
+std::unique_ptr<Key> expand_gcm_aws_lc(const Secret& /*key*/) { return nullptr; }
+
+Tag seal_once(const Secret& key, const Nonce& nonce, ByteSpan associated, ByteSpan in,
+              MutableBytes out) {
+  return expand(Mode::kGcm, key)->seal(nonce, associated, in, out);
 }
+
+bool open_once(const Secret& key, const Nonce& nonce, ByteSpan associated, ByteSpan in,
+               MutableBytes out, Tag tag) {
+  return expand(Mode::kGcm, key)->open(nonce, associated, in, out, tag);
+}
+
+}  // namespace lh::aead
 
 #endif

@@ -289,7 +289,7 @@ void Link::count_buffers() {
   if (closed_) return;
   // A few notices may wait for ever on a link that is in good order.
   const std::size_t held = stream_->held() + (notices_due_ ? notices_.size() * sizeof(Notice) : 0);
-  if (buffered_ == 0) buffered_since_ = links_.loop_.now();
+  if (buffered_ == 0 && held > 0) buffered_since_ = links_.loop_.now();
   links_.held_ += held - std::exchange(buffered_, held);
 }
 

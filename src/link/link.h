@@ -133,8 +133,8 @@ class Link final : public CongestionWindow::Member, public std::enable_shared_fr
   bool keeps_turn(Channel& channel, Time now) const;
   bool window_is_full() const { return proxy_window_ && proxy_window_->full(); }
   Channel::Lane& lane_for(const Channel& channel, Time now);
-  void join_lane(Channel& channel);
-  static void leave_lane(Channel& channel);
+  void join_lane(Channel& channel, Time now);
+  void leave_lane(Channel& channel);
   void write_header(Channel& channel) const;
   std::optional<Tracer::Label> take_cell(MutableBytes into, Order order, Sent& sent);
   std::size_t fill_frame(MutableBytes frame, std::size_t most, Order order, Sent& sent);

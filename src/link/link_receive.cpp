@@ -23,7 +23,7 @@ void Link::read() {
   if (closed_) return;
   const bool traced = links_.loop_.tracer() != nullptr;
   bool first = true;
-  const bool fine = stream_->read(links_.scratch(), [&](MutableBytes cells) {
+  const auto take_frame = [&](MutableBytes cells) {
     links_.traffic_.received += cells.size();
     if (std::exchange(first, false)) {
       heard();
@@ -36,7 +36,8 @@ void Link::read() {
       if (!(traced ? receive_traced(cell) : receive(cell)) || closed_) return false;
     }
     return receive_notices(cells) && !closed_;
-  });
+  };
+  const bool fine = stream_->read(links_.scratch(), std::cref(take_frame));
   if (!fine || notices_.size() > kMostNotices) return close();
   count_buffers();
   links_.keep_to_budget();
@@ -136,7 +137,7 @@ bool Link::receive_notice(Notice notice) {
   }
   if (notice.cells > Window::kMost - channel->credit_) return false;
   channel->credit_ += notice.cells;
-  join_lane(*channel);
+  join_lane(*channel, last_heard_);
   return true;
 }
 

@@ -39,7 +39,7 @@ void Link::enqueue(Channel& channel) {
   links_.add_cell(channel.queue_);
   channel.queue_.back().label = {};
   if (links_.loop_.tracer() != nullptr) label_cell(channel);
-  if (channel.lane_ == nullptr) join_lane(channel);
+  if (channel.lane_ == nullptr) join_lane(channel, channel.queue_.back().since);
   // This ping rides with the cell, and so needs no budget.
   if (silence_.marked && !silence_.awaits_pong()) ping();
 }
@@ -110,16 +110,17 @@ Channel::Lane& Link::lane_for(const Channel& channel, Time now) {
   return channel.sends_first_ ? first_ : quiet_;
 }
 
-void Link::join_lane(Channel& channel) {
+void Link::join_lane(Channel& channel, Time now) {
   if (channel.lane_ != nullptr || channel.queue_.empty() || channel.credit_ == 0) return;
-  channel.lined_up_ = links_.loop_.now();
-  channel.lane_ = &lane_for(channel, channel.lined_up_);
-  channel.place_ = channel.lane_->insert(channel.lane_->end(), &channel);
+  channel.lined_up_ = now;
+  channel.lane_ = &lane_for(channel, now);
+  channel.place_ = links_.add_place(*channel.lane_, channel);
   links_.line_up(*this);
 }
 
 void Link::leave_lane(Channel& channel) {
-  if (channel.lane_ != nullptr) std::exchange(channel.lane_, nullptr)->erase(channel.place_);
+  if (channel.lane_ != nullptr)
+    links_.recycle(*std::exchange(channel.lane_, nullptr), channel.place_);
 }
 
 void Link::write_header(Channel& channel) const {
@@ -246,7 +247,8 @@ std::size_t Link::write(std::size_t most, Order order) {
   const MutableBytes buffer = links_.scratch();
   std::size_t used = 0;
   std::size_t total = 0;
-  Sent sent;
+  Sent sent = std::exchange(links_.spare_sent_, {});
+  sent.clear();
   for (std::size_t room = kCellsInFirstFrame;; room = FrameStream::kCellsPerFrame) {
     const MutableBytes frame = buffer.subspan(used);
     const std::size_t count = fill_frame(frame, std::min(room, most - total), order, sent);
@@ -263,6 +265,7 @@ std::size_t Link::write(std::size_t most, Order order) {
   for (const auto& [id, cells] : sent) {
     if (Channel* channel = find(id)) channel->owner_->on_sent(*channel, cells);
   }
+  links_.spare_sent_ = std::move(sent);
   return total;
 }
 

@@ -220,6 +220,8 @@ class Links {
   // links_memory.cpp: the budget, which all links share.
   void add_cell(CellQueue& queue);
   void recycle(CellQueue& queue, std::size_t cells);
+  Channel::Lane::iterator add_place(Channel::Lane& lane, Channel& channel);
+  void recycle(Channel::Lane& lane, Channel::Lane::iterator place);
   void wake(Channel& channel);
   void leave_awake(Channel& channel);
   std::size_t most_channels() const;
@@ -237,7 +239,10 @@ class Links {
   std::size_t most_links_;
   bool dormant_ = false;
 
+  // So that passing a cell on allocates none of these.
   CellQueue spare_cells_;
+  Channel::Lane spare_places_;
+  Link::Sent spare_sent_;
   Traffic traffic_;
   std::size_t held_ = 0;
   std::size_t channel_count_ = 0;

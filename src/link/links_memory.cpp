@@ -27,7 +27,11 @@ void Links::add_cell(CellQueue& queue) {
   if (spare_cells_.empty()) {
     queue.emplace_back();
     if (!free_spares_.running())
-      free_spares_.start_deferrable(kSpareLife, [this] { spare_cells_.clear(); });
+      free_spares_.start_deferrable(kSpareLife, [this] {
+        spare_cells_.clear();
+        spare_places_.clear();
+        spare_sent_ = Link::Sent();
+      });
   } else {
     queue.splice(queue.end(), spare_cells_, spare_cells_.begin());
   }
@@ -44,6 +48,18 @@ void Links::recycle(CellQueue& queue, std::size_t cells) {
       queue.pop_front();
     }
   }
+}
+
+Channel::Lane::iterator Links::add_place(Channel::Lane& lane, Channel& channel) {
+  if (spare_places_.empty()) return lane.insert(lane.end(), &channel);
+  spare_places_.front() = &channel;
+  lane.splice(lane.end(), spare_places_, spare_places_.begin());
+  return std::prev(lane.end());
+}
+
+void Links::recycle(Channel::Lane& lane, Channel::Lane::iterator place) {
+  if (spare_places_.size() >= kMostSpareCells) return void(lane.erase(place));
+  spare_places_.splice(spare_places_.begin(), lane, place);
 }
 
 void Links::wake(Channel& channel) {

@@ -22,6 +22,9 @@ namespace lh::wire {
 
 class Writer {
  public:
+  // Most messages fit, and would otherwise move five times as they grew.
+  Writer() { out_.reserve(120); }
+
   Bytes finish() && { return std::move(out_); }
 
   template <std::integral Int>
