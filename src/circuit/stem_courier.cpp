@@ -155,17 +155,33 @@ void StemCourier::send(Route& route, std::uint64_t question) {
       route.lifetime.guard([this, &route, tag, question, rides, relay = asked.directory,
                             in_reserve = asked.in_reserve, noticed = asked.key.has_value()](
                                std::optional<HopHandshake> handshake) {
-        if (!in_reserve) flush(route);
         if (handshake) {
           route.errands.at(tag).initiator = std::move(handshake->initiator);
           if (!noticed) route.errands.at(tag).asked = wire::KeyNotice::name_of(handshake->create);
           route.stem->trace_handshake(Cause::kDirectory);
-          append(route.outgoing,
-                 wire::encode(wire::Extend{true, tag, relay, std::move(handshake->create), rides}));
+          enqueue(route, {true, tag, relay, std::move(handshake->create), rides}, in_reserve);
         }
         if (--route.beginning == 0) flush(route);
         if (!handshake) finish(question, std::nullopt);
       }));
+}
+
+// A reserve must follow its leader in one message. Leaders share a cell if the stem's last relay
+// can tell them from reserves.
+void StemCourier::enqueue(Route& route, wire::Extend errand, bool in_reserve) {
+  if (!in_reserve && !route.outgoing.empty()) {
+    const RelayInfo* middle = origin_.settled().find(route.stem->last_hop());
+    wire::Extend marked = errand;
+    marked.extensions.set(wire::Leads{});
+    const Bytes encoded = wire::encode(marked);
+    if (origin_.roster().has_started(Capability::kSteady) && middle != nullptr &&
+        middle->capabilities.has(Capability::kSteady) &&
+        route.outgoing.size() + encoded.size() <= wire::kOneCellMessage) {
+      return append(route.outgoing, encoded);
+    }
+    flush(route);
+  }
+  append(route.outgoing, wire::encode(errand));
 }
 
 void StemCourier::flush(Route& route) {

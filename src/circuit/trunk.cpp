@@ -14,6 +14,8 @@ constexpr Duration kLongestLife = wire::kLongestTrunk - 5min;
 
 // The first forks teach what is usual.
 constexpr std::uint64_t kFirstEchoes = 3;
+// But a client's visit has timed the guard already, for the forks that follow it this soon.
+constexpr Duration kEchoServes = 1s;
 constexpr std::uint64_t kForksForEcho = 8;
 constexpr Duration kEchoGap = 10ms;
 constexpr std::size_t kMostEchoes = 16;
@@ -57,7 +59,11 @@ std::pair<wire::ForkStep, ForkKeys> Trunk::take_step() {
   ForkChain& chain = chain_.value();
   const wire::ForkStep head{chain.position(), chain.id(), chain.next(),
                             context_.random.draw<ForkSalt>()};
-  if (measured_ && (head.step < kFirstEchoes || head.step % kForksForEcho == 0)) measure();
+  const bool just_timed =
+      context_.yields && (owes_echo() || context_.loop.now() < told_at_ + kEchoServes);
+  const bool is_sample =
+      head.step % kForksForEcho == 0 || (head.step < kFirstEchoes && !just_timed);
+  if (measured_ && is_sample) measure();
   return {head, chain.take(head.step, head.salt).value()};
 }
 

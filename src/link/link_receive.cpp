@@ -39,6 +39,7 @@ void Link::read() {
   };
   const bool fine = stream_->read(links_.scratch(), std::cref(take_frame));
   if (!fine || notices_.size() > kMostNotices) return close();
+  links_.delay_acknowledgements(*this);
   count_buffers();
   links_.keep_to_budget();
 }

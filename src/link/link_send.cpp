@@ -261,6 +261,7 @@ std::size_t Link::write(std::size_t most, Order order) {
   stream_->count_sent(total, links_.turn_began_);
   if (!links_.identity_) throughput_.count_sent(links_.turn_began_, total);
   links_.traffic_.sent += used;
+  if (!links_.identity_) links_.delay_acknowledgements(*this);
   after_write(stream_->write(buffer.first(used)));
   for (const auto& [id, cells] : sent) {
     if (Channel* channel = find(id)) channel->owner_->on_sent(*channel, cells);

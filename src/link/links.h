@@ -283,6 +283,10 @@ class Links {
   CongestionWindow shared_window_{loop_};
   ProbeBudget probes_{loop_, [this] { return known_lag(); }};
 
+  void delay_acknowledgements(Link& link);
+  // Links that were lately read, and when.
+  std::deque<std::pair<Time, std::weak_ptr<Link>>> acknowledging_;
+
   std::deque<std::shared_ptr<Link>> line_;
   bool flush_due_ = false;
   Time turn_began_;

@@ -16,6 +16,11 @@ constexpr Duration kBurst = 50ms;
 constexpr Duration kTick = 4ms;
 constexpr std::size_t kLimitedCellsPerTurn = 8;
 constexpr Duration kAnswersAhead = 500ms;
+// Longer than TCP holds an acknowledgement.
+constexpr Duration kAcknowledged = 45ms;
+// That wait is a part of a quiet link's round trip, so TCP need not allow for it again. Only links
+// in the shared window may hurry so, since repeats would fill a thin line.
+constexpr Duration kRepeatSlack = 150ms;
 
 }  // namespace
 
@@ -24,6 +29,19 @@ constexpr Duration kAnswersAhead = 500ms;
 MutableBytes Links::scratch() {
   thread_local const auto buffer = std::make_unique_for_overwrite<ByteArray<kBufferSize>>();
   return *buffer;
+}
+
+// Linux goes back to acknowledging at once whenever a wait was in vain. A relay asks again at the
+// first read of any link after that. An origin asks only as it uses the same link, or one guard
+// would see from its acknowledgements when another had sent something.
+void Links::delay_acknowledgements(Link& link) {
+  if (!identity_) return link.stream_->socket().delay_acknowledgements();
+  const Time now = loop_.now();
+  acknowledging_.emplace_back(now, link.weak_from_this());
+  for (; acknowledging_.front().first + kAcknowledged < now; acknowledging_.pop_front()) {
+    const auto earlier = acknowledging_.front().second.lock();
+    if (earlier && !earlier->closed_) earlier->stream_->socket().delay_acknowledgements();
+  }
 }
 
 void Links::line_up(Link& link) {
@@ -35,6 +53,7 @@ bool Links::may_send(Link& link) {
   // One link for each, or one relay could open enough to fill the window.
   if (const auto& peer = link.peer(); peer && !link.to_relay_) {
     link.to_relay_ = established_link(*peer) == &link && is_relay_(*peer);
+    if (link.to_relay_) link.stream_->socket().repeat_after(kRepeatSlack);
   }
   // After a cut, the pings to the dead would each keep a place for a second.
   const bool takes_place = link.to_relay_ && !is_presumed_dead(link);

@@ -32,6 +32,8 @@ constexpr Duration kSilenceCheckGap = 10s;
 // TCP_RTO_MAX_MS, since Linux 6.15. Before that, probes of a full window get two minutes apart.
 constexpr int kLongestRetryOption = 44;
 constexpr int kLongestRetryMilliseconds = 30'000;
+// TCP_RTO_MIN_US, of the same release.
+constexpr int kShortestRetryOption = 45;
 
 // Of a Unix socket.
 UserId peer_user(int descriptor) {
@@ -166,7 +168,15 @@ class SystemSocket final : public Socket {
   }
   void tolerate_loss() override {
     const auto there = remote();
-    if (there && !there->is_loopback()) loop_.note_congestion_control(prefer_bbr(descriptor()));
+    crosses_network_ = there && !there->is_loopback();
+    if (crosses_network_) loop_.note_congestion_control(prefer_bbr(descriptor()));
+  }
+  void delay_acknowledgements() override {
+    if (crosses_network_) set_option(descriptor(), IPPROTO_TCP, TCP_QUICKACK, 0);
+  }
+  void repeat_after(Duration slack) override {
+    if (!crosses_network_) return;
+    set_option(descriptor(), IPPROTO_TCP, kShortestRetryOption, static_cast<int>(slack / 1us));
   }
   void keep_alive(std::chrono::seconds idle) override {
     set_option(descriptor(), IPPROTO_TCP, TCP_KEEPIDLE, static_cast<int>(idle.count()));
@@ -297,6 +307,7 @@ class SystemSocket final : public Socket {
   std::unique_ptr<Timer> silence_check_;
   // The kernel reports an error once, and then shows a reader a clean end.
   mutable int error_ = 0;
+  bool crosses_network_ = false;
   bool sent_end_ = false;
   bool all_read_ = true;
 };

@@ -45,6 +45,9 @@ class SwitchedRoute::Connection final : public Socket, private Member {
   void reset_on_close(bool on) override {
     if (socket_) socket_->reset_on_close(on);
   }
+  void delay_acknowledgements() override {
+    if (socket_) socket_->delay_acknowledgements();
+  }
   void tolerate_loss() override {
     if (socket_) socket_->tolerate_loss();
   }

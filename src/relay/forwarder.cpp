@@ -13,7 +13,6 @@ constexpr Duration kLeastWait = 20ms;
 constexpr Duration kLongestWait = 400ms;
 // Behind a queue every errand is late, and the reserves would only join it.
 constexpr int kLagsInWait = 4;
-constexpr std::size_t kOneCellMessage = kPayloadSize - wire::kFragmentHeader;
 
 // Errands are for directories. Earlier on a path they would buy many handshakes for the price of
 // one.
@@ -44,6 +43,7 @@ void Forwarder::hear(ByteSpan message) {
   begin_reserves();
   for (wire::Extend& request : requests) {
     if (!request.errand || !admit(request)) return on_closed();
+    if (request.extensions.get<wire::Leads>()) begin_reserves();
     reserves_.push_back(std::move(request));
   }
   leaders_.clear();
@@ -143,7 +143,7 @@ void Forwarder::finish(std::uint8_t tag, std::optional<Bytes> reply) {
 
 void Forwarder::answer(const wire::Extended& answer) {
   const Bytes encoded = wire::encode(answer);
-  if (answers_.size() + encoded.size() > kOneCellMessage) send_answers();
+  if (answers_.size() + encoded.size() > wire::kOneCellMessage) send_answers();
   append(answers_, encoded);
 }
 

@@ -101,6 +101,12 @@ class Socket {
   virtual void limit_unsent(std::size_t bytes) = 0;
   // Chooses a congestion control that stays quick when packets are lost, if there is one.
   virtual void tolerate_loss() {}
+  // After that, and not on loopback: TCP holds each acknowledgement for 40 ms, so that data can
+  // carry it. Linux gives this up as soon as one has waited in vain.
+  virtual void delay_acknowledgements() {}
+  // Likewise: TCP repeats a packet that is this much later than its usual round trip, and not 200
+  // ms.
+  virtual void repeat_after(Duration /*slack*/) {}
   // Checks that the peer is still there, after that long a silence, and then as often or more.
   static constexpr std::chrono::seconds kLongestProbeGap{75};
   virtual void keep_alive(std::chrono::seconds idle) = 0;

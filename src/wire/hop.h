@@ -72,6 +72,11 @@ struct RendezvousReply {
 };
 LH_MESSAGE(RendezvousReply);
 
+// On an errand that follows others in a message: it is no reserve, and so nor are they.
+struct Leads {
+  static constexpr ExtensionTag kTag = may_ignore(1);
+};
+
 // To a forwarding hop that is still the end of its circuit. An `errand` lasts for one handshake,
 // and several may be under way; otherwise the new hop becomes part of the circuit.
 struct Extend {
@@ -82,7 +87,7 @@ struct Extend {
   // For an errand: if its reply is long, the others end unanswered and its hop stays in the
   // circuit.
   bool stays = false;
-  Extensions<> extensions;
+  Extensions<Leads> extensions;
   LH_FIELDS(errand, tag, relay, create, stays, extensions)
 };
 LH_MESSAGE(Extend);

@@ -1,8 +1,12 @@
 #pragma once
 
+#include "wire/cell.h"
 #include "wire/codec.h"
+#include "wire/fragments.h"
 
 namespace lh::wire {
+
+inline constexpr std::size_t kOneCellMessage = kPayloadSize - kFragmentHeader;
 
 // Values that stand back to back in one message. Empty if any is invalid.
 template <class T>

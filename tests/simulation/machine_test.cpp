@@ -135,6 +135,20 @@ TEST(Tcp, WithBbrFillsALineThroughLossAndNeedsNoSlowStartAfterAPause) {
   EXPECT_EQ(pair.received, pair.sent);
 }
 
+TEST(Tcp, DelaysAcknowledgementsOnRequestUntilOneHasWaitedInVain) {
+  Pair pair;
+  pair.run_for(1s);
+  const auto acknowledgements_of_two_segments = [&] {
+    const std::uint64_t before = pair.packets(pair.far);
+    pair.send(2000);
+    return pair.packets(pair.far) - before;
+  };
+  pair.accepted->delay_acknowledgements();
+  EXPECT_EQ(acknowledgements_of_two_segments(), 1U);
+  pair.send(1000);
+  EXPECT_EQ(acknowledgements_of_two_segments(), 2U);
+}
+
 TEST(Tcp, DeliversEveryByteThroughHeavyLossBothWays) {
   Pair pair({.line = {.loss = 0.15}}, {.line = {.loss = 0.15}});
   pair.run_for(60s);

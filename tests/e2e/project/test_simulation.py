@@ -160,6 +160,21 @@ def test_the_first_byte_of_a_long_page_does_not_wait_for_the_rest_of_its_frame(t
     assert median_wait(20000) < median_wait(1000) + 0.05
 
 
+def test_a_dead_lookup_takes_few_cells_and_fewer_acknowledgements(tmp_path):
+    traffic = """
+        [[traffic]]
+        kind = "dead"
+        rate = 20
+    """
+    scenario = TINY.split("[[traffic]]")[0].replace("count = 4", "count = 12") + traffic
+    (tmp_path / "dead.toml").write_text(scenario)
+    report = json.loads(simulate(tmp_path / "dead.toml").stdout)
+    lookups, sent = report["groups"]["dead"]["started"], report["causes"]["client"]["directory"]
+    # One cell out and one back on three links, and one each way for five seats.
+    assert sent["messages"] < 17 * lookups
+    assert sent["packets"] < 1.7 * sent["data_packets"]
+
+
 def test_hellos_ride_in_lookups_only_if_the_scenario_asks(tmp_path):
     def wait_and_circuits(top):
         (tmp_path / "hellos.toml").write_text(top + TINY)

@@ -208,13 +208,15 @@ class ErrandsTest : public SwitchboardTest {
   }
 
   void send_together(std::initializer_list<std::uint8_t> relays, std::size_t size,
-                     int first_tag = 0) {
+                     int first_tag = 0, int second_leader = -1) {
     Bytes message;
     for (const std::uint8_t relay : relays) {
       const auto handshake =
           HopHandshake::begin(nodes_[relay]->keys.current(), {3, wire::ToDirectory{Bytes(size)}});
-      append(message, wire::encode(wire::Extend{true, static_cast<std::uint8_t>(first_tag + relay),
-                                                nodes_[relay]->peer.id, handshake.value().create}));
+      wire::Extend errand{true, static_cast<std::uint8_t>(first_tag + relay),
+                          nodes_[relay]->peer.id, handshake.value().create};
+      if (relay == second_leader) errand.extensions.set(wire::Leads{});
+      append(message, wire::encode(errand));
     }
     stem_.circuit->send(message);
   }
@@ -240,6 +242,13 @@ TEST_F(ErrandsTest, ReservesAreAskedAfterAShortReply) {
   send_together({3, 4, 6}, 10);
   for (const auto& [tag, size] : await_answers(3)) EXPECT_GT(size, 10U);
   EXPECT_EQ(directory_requests_, 3);
+}
+
+TEST_F(ErrandsTest, ASecondLeaderIsNeverSpared) {
+  send_together({3, 4, 6}, 800, 0, 4);
+  const auto sizes = await_answers(3);
+  EXPECT_GT(sizes.at(3), 800U);
+  EXPECT_GT(sizes.at(4), 800U);
 }
 
 // On a loaded machine a reply may be late, and the reserves asked for that.

@@ -201,6 +201,14 @@ void Connection::tolerate_loss() {
   if (peer_.machine != id_.machine && stack_.has_bbr()) sender_.use_bbr();
 }
 
+void Connection::repeat_after(Duration slack) {
+  if (peer_.machine != id_.machine) sender_.round_trip().slack = slack;
+}
+
+void Connection::delay_acknowledgements() {
+  if (peer_.machine != id_.machine) receiver_.delay_acknowledgements();
+}
+
 bool Connection::writable() const {
   return error_ != 0 || (state_ == State::kOpen && sender_.unsent() < most_unsent / 2);
 }

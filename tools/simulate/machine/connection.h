@@ -40,6 +40,8 @@ class Connection {
   Transfer write(ByteSpan bytes);
   void shut_down_writing();
   void tolerate_loss();
+  void delay_acknowledgements();
+  void repeat_after(Duration slack);
   bool readable() const { return receiver_.has_data() || receiver_.ended() || error_ != 0; }
   bool writable() const;
   bool broken() const { return error_ != 0 || (receiver_.ended() && sender_.finishing()); }

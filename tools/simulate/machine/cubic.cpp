@@ -23,7 +23,7 @@ void RoundTrip::add(Duration sample) {
 }
 
 Duration RoundTrip::timeout() const {
-  return least_ == Duration::max() ? 1s : smoothed_ + std::max<Duration>(4 * variation_, 200ms);
+  return least_ == Duration::max() ? 1s : smoothed_ + std::max(4 * variation_, slack);
 }
 
 void Cubic::grow(std::uint32_t acknowledged, Duration sample, const RoundTrip& trip, Time now) {

@@ -14,6 +14,9 @@ class RoundTrip {
   Duration least() const { return least_; }
   Duration timeout() const;
 
+  // The least by which the time-out exceeds the smoothed round trip.
+  Duration slack = 200ms;
+
  private:
   Duration smoothed_{};
   Duration variation_{};

@@ -42,6 +42,8 @@ class SimulatedSocket final : public Socket, private Process::Source, private Co
   void reset_on_close(bool on) override { connection_.reset_on_close = on; }
   void limit_unsent(std::size_t bytes) override { connection_.most_unsent = bytes; }
   void tolerate_loss() override { connection_.tolerate_loss(); }
+  void delay_acknowledgements() override { connection_.delay_acknowledgements(); }
+  void repeat_after(Duration slack) override { connection_.repeat_after(slack); }
   void keep_alive(std::chrono::seconds idle) override { connection_.keep_alive = idle; }
   Progress progress() const override { return connection_.progress(); }
   std::optional<Endpoint> remote() const override {

@@ -16,6 +16,8 @@ class TcpReceiver {
   // When one that was held back must go. Time::max() if there is none.
   Time deadline() const { return deadline_; }
   void expire() { interactive_ = false; }
+  // As clearing TCP_QUICKACK does. It lasts until an acknowledgement has waited in vain.
+  void delay_acknowledgements() { interactive_ = true; }
 
   std::size_t read(MutableBytes into);
   // Whether reading has made room that the sender is waiting to hear of.

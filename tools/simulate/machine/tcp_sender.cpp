@@ -10,8 +10,6 @@ namespace {
 
 constexpr std::uint8_t kMostTimeouts = 15;
 constexpr Duration kLongestTimeout = 120s;
-// A lone segment's acknowledgement may have been held back.
-constexpr Duration kLoneProbeSlack = 200ms;
 constexpr Duration kProbeSlack = 2ms;
 
 }  // namespace
@@ -171,7 +169,8 @@ void TcpSender::find_losses(const Packet& packet) {
 void TcpSender::arm(Time now) {
   Duration wait = std::min(trip_.timeout() * (1 << timeouts_), kLongestTimeout);
   if (!flight_.empty() && mode_ == Mode::kOpen && !probed_) {
-    wait = std::min(wait, 2 * trip_.smoothed() + (in_flight_ == 1 ? kLoneProbeSlack : kProbeSlack));
+    // A lone segment's acknowledgement may have been held back.
+    wait = std::min(wait, 2 * trip_.smoothed() + (in_flight_ == 1 ? trip_.slack : kProbeSlack));
   }
   deadline_ = flight_.empty() && unsent_.empty() ? Time::max() : now + wait;
 }
