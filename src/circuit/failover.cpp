@@ -84,6 +84,11 @@ void Failover::note_return(const NodeId& guard) {
     choice_.pass_over(PinHop::of_guard(guard), policy_.hold);
 }
 
+void Failover::note_return(const PinHop& vanguard) {
+  if (context_.is_steady() && choice_.alternative(vanguard) != nullptr)
+    choice_.pass_over(vanguard, policy_.hold);
+}
+
 Duration Failover::quickest(const PinHop& pin) const {
   if (pin.is_guard()) return context_.links.quickest(pin.guard).value_or(context_.pace.usual(1));
   return std::min(context_.vanguards[pin].least(), kFarthestVanguard * context_.pace.usual(2));

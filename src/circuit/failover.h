@@ -40,6 +40,7 @@ class Failover {
   // The guard was taken for silent, and answers after all. A slow one does so as soon as it is
   // left.
   void note_return(const NodeId& guard);
+  void note_return(const PinHop& vanguard);
 
  private:
   // A pin that owes an echo or is late.

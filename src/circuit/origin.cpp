@@ -114,6 +114,9 @@ Origin::Origin(Loop& loop, Options options)
     };
     VanguardWatch& watch = vanguards_.emplace_back(context, of_colour(trunks_, colour), colour,
                                                    guards_, health_, roster_);
+    watch.on_returned = [this, colour](const PinHop& vanguard) {
+      of_colour(failovers_, colour).note_return(vanguard);
+    };
     context.on_vanguard_suspected = std::bind_front(&VanguardWatch::check, &watch);
     // The other colour's guard could pass an old roster off as the newest.
     context.has_listed_keys = [this, colour] { return feeds_.has_heard(colour); };

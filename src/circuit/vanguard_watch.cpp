@@ -181,7 +181,9 @@ void VanguardWatch::closed(PinHop pair) {
 }
 
 void VanguardWatch::answered(PinHop pair) {
+  const bool was_left = is_silent(pair) && choice_.avoids(pair);
   health_.note_probe(pair, true);
+  if (was_left) on_returned(pair);
   rest(pair);
   for (const auto& pin : choice_.pinned(colour_).pins) {
     if (pin.id == pair.guard || all_silent(pin.id))

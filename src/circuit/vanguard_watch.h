@@ -27,6 +27,9 @@ class VanguardWatch {
   // The guards or the pins may have changed.
   void review();
 
+  // One that others have stood in for answers again. It must not call back into this.
+  Callback<const PinHop&> on_returned;
+
  private:
   struct Probe {
     explicit Probe(Scheduler& scheduler) : timer(scheduler) {}
