@@ -8,6 +8,8 @@ namespace {
 
 // About 6 ms, so that a cancelled puzzle stops at once and several share a thread fairly.
 constexpr std::size_t kTriesInSlice = 64;
+// A resume that is late resets streams, where a new visit is only told that the service is busy.
+constexpr std::size_t kResumesShare = 8;
 // In link round trips, from the point's first reply.
 constexpr double kPointToGreeting = 4;
 constexpr Duration kTimeToChangeGuard = 2s;
@@ -121,8 +123,9 @@ void Introducer::retry(const wire::IntroBusy& busy) {
 
 void Introducer::solve(const puzzle::Solver& solver, const wire::PuzzleSeed& seed,
                        Time not_before) {
-  const auto slice = [solver = solver]() mutable {
-    const auto solution = solver.run(kTriesInSlice);
+  const std::size_t tries = kTriesInSlice * (request_.resume ? kResumesShare : 1);
+  const auto slice = [solver = solver, tries]() mutable {
+    const auto solution = solver.run(tries);
     return std::pair(solver, solution);
   };
   solvers_.compute(slice, lifetime_.guard([this, seed, not_before](const auto& sliced) {
