@@ -1,5 +1,6 @@
 #include "relay/intro_queue.h"
 
+#include "relay/accepted_hop.h"
 #include "wire/codec.h"
 
 namespace lh {
@@ -386,7 +387,12 @@ bool IntroQueue::settle(const wire::Answer& answer) {
   }
   accepted_rate_.count(heard_);
   if (!caller.hop) return true;
-  tell(caller.hop, wire::IntroAccepted{});
+  // A visitor's leaving takes about as long to come as the host's answer did. One that rode asked
+  // before its rendezvous was ready.
+  Duration wait = revision_ ? kLively : crowded() ? 0s : std::min(2 * last_answer_, kLively);
+  caller.hop = std::make_unique<AcceptedHop>(
+      commons_.scheduler, std::move(caller.hop),
+      std::min(wait, caller.arrived + wire::kLongestIntroduction - heard_));
   caller.since = heard_;
   when_left(*caller.hop, [this, number = answer.number] {
     accepted_.erase(number);

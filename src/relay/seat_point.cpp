@@ -6,47 +6,26 @@
 namespace lh {
 namespace {
 
-// A visitor who meets the service leaves before this, and is spared the word that it was accepted.
-constexpr Duration kAcceptedWaits = wire::kLongestIntroduction - wire::kHostOverdue;
-
 // A client's circuit, whose first reply carries the directory's answer too.
 class RidingHop final : public Hop {
  public:
-  RidingHop(Scheduler& scheduler, std::unique_ptr<Hop> hop, Bytes shown)
-      : hop_(std::move(hop)), shown_(std::move(shown)), hold_(scheduler) {
+  RidingHop(std::unique_ptr<Hop> hop, Bytes shown)
+      : hop_(std::move(hop)), shown_(std::move(shown)) {
     hop_->on_message = [this](ByteSpan message) { on_message(message); };
-    hop_->on_closed = [this] {
-      hold_.stop();
-      on_closed();
-    };
+    hop_->on_closed = [this] { on_closed(); };
   }
-  RidingHop(const RidingHop&) = delete;
-  RidingHop& operator=(const RidingHop&) = delete;
-  // NOLINTNEXTLINE(bugprone-exception-escape): only a failed allocation, which ends the process.
-  ~RidingHop() override { release(); }
 
   void send(ByteSpan message) override {
     if (auto shown = std::exchange(shown_, std::nullopt)) {
       return hop_->send(wire::encode(wire::RideReply{std::move(*shown), copy_of(message)}));
     }
-    if (std::ranges::equal(message, accepted())) {
-      return hold_.start(kAcceptedWaits, [this] { hop_->send(accepted()); });
-    }
-    release();
     hop_->send(message);
   }
   void say_late() override { hop_->say_late(); }
 
  private:
-  static Bytes accepted() { return wire::encode<wire::IntroReply>(wire::IntroAccepted{}); }
-  void release() {
-    if (hold_.running()) hop_->send(accepted());
-    hold_.stop();
-  }
-
   std::unique_ptr<Hop> hop_;
   std::optional<Bytes> shown_;
-  Timer hold_;
 };
 
 // A public service's descriptor is small, and a large one leaves no room for an early key.
@@ -105,7 +84,7 @@ void SeatPoint::answer(const BlindedKey& key, Bytes shown, Bytes sealed,
                        std::unique_ptr<Hop> client) {
   const auto precedence = precedence_of_small(shown);
   const auto held = registrations_.find(key);
-  auto hop = std::make_unique<RidingHop>(commons_.scheduler, std::move(client), std::move(shown));
+  auto hop = std::make_unique<RidingHop>(std::move(client), std::move(shown));
   if (!precedence || held == registrations_.end() || held->second.precedence() < *precedence ||
       !held->second.queue->is_free()) {
     ++declined_;
