@@ -9,6 +9,9 @@ using Kind = wire::SessionHeader::Kind;
 
 // An acknowledgement wakes every relay on the path.
 constexpr std::uint32_t kRecordsForEachAck = 512;
+// An application's next write or its end often comes within a moment, and would take another cell
+// on every link. So a record with room waits this part of the round trip, but in a conversation.
+constexpr int kWaitsInRoundTrip = 128;
 constexpr std::size_t kMostOffered = 8;
 // What a second circuit is given, to show what it can carry.
 constexpr std::size_t kTrial = 64;
@@ -287,7 +290,9 @@ void Line::send(const wire::Frame& frame, Duration delay) {
 void Line::send_data(wire::StreamId stream, ByteSpan data) {
   if (data.empty()) return;
   outbox_.add_data(stream, data);
-  due_ = true;
+  const auto wait =
+      std::chrono::floor<std::chrono::milliseconds>(round_trip_.least() / kWaitsInRoundTrip);
+  send_within(gentle_ ? 0ms : wait);
 }
 
 void Line::send_within(Duration delay) {
