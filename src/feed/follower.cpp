@@ -204,6 +204,9 @@ void Follower::ask() {
   ordered_rest_ = rest();
   if (standing_) request.rest.emplace(ordered_rest_ / 1ms);
   if (standing_) view_.expect_rests_of(ordered_rest_);
+  // Before that start, an onlooker could tell this node's release.
+  if (standing_ && (options_.lazy || options_.hosting) && view_.has_started(Capability::kSteady))
+    request.extensions.set(wire::kTakesShortFrames, {});
   talk_->send(wire::encode(request));
   held_back_ = false;
   state_ = State::kAsking;

@@ -55,6 +55,7 @@ struct FeedServer::Reader {
   Timer idle;
   Timer rest;
   bool rest_cut_short = false;
+  bool takes_short_frames = false;
   // Under a standing order, but for its first answer: when news of the time alone is next due.
   Time time_due = Time::min();
   // Until it is answered. A standing order is then moved on to what was sent.
@@ -92,6 +93,7 @@ void FeedServer::receive(Place reader, ByteSpan message) {
     readers_.erase(reader);
     return;
   }
+  reader->takes_short_frames = reader->ask->extensions.find(wire::kTakesShortFrames).has_value();
   reader->idle.start(kLongestIdle, [this, reader] { readers_.erase(reader); });
   answer(reader);
 }
@@ -108,6 +110,9 @@ void FeedServer::answer(Place reader) {
   }
   reader->ask.reset();
   if (ask.rest) {
+    // The length of the first answer would show an onlooker when the follower was last online.
+    if (reader->time_due != Time::min() && reader->takes_short_frames)
+      reader->talk.use_short_frames();
     reader->ask = {.height = chain.rank(), .head = chain.head(), .wait = true, .rest = ask.rest};
     reader->time_due = now + wire::kTimeOnlyWait;
     const Duration rest = *ask.rest;

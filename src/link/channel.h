@@ -62,6 +62,10 @@ class Channel {
   // From now on, while it is quiet, its cells leave before those of other channels.
   void send_first() { sends_first_ = true; }
 
+  // From now on, a cell that leaves alone goes in a short frame. Only for public data, and only if
+  // the peer has asked.
+  void use_short_frames() { short_frames_ = true; }
+
   // For a Tracer: why this node sends what it does from now on. Until then, a cell is put down to
   // the one that is being handled, or else to the last that came on this channel.
   Tracer::Label set_cause(Cause cause);
@@ -110,6 +114,7 @@ class Channel {
   Tracer::Label label_{};
   bool has_cause_ = false;
   bool sends_first_ = false;
+  bool short_frames_ = false;
   bool rests_ = true;
   std::optional<NodeId> peer_;
   CellQueue queue_;

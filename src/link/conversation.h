@@ -23,6 +23,9 @@ class Conversation final : Channel::Owner {
   void send(ByteSpan message);
   // Bytes that are waiting for the peer to take them. A sender must keep this bounded.
   std::size_t backlog() const;
+  void use_short_frames() {
+    if (channel_) channel_->use_short_frames();
+  }
   // The peer's proven identity. Nothing for a client or a host.
   const std::optional<NodeId>& peer() const { return peer_; }
 

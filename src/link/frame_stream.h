@@ -18,7 +18,7 @@ class FrameStream {
     return 1 + cells * kCellSize + kTrailerSize + kTagSize;
   }
 
-  FrameStream(std::unique_ptr<Socket> socket, CipherPair ciphers);
+  FrameStream(std::unique_ptr<Socket> socket, CipherPair ciphers, bool takes_short_frames = false);
 
   Socket& socket() { return *socket_; }
   // Finds peers that vanished while they owed nothing.
@@ -33,6 +33,8 @@ class FrameStream {
   // Seals, in place, the `cells` and trailer that stand after the first byte of `frame`. Returns
   // its size.
   std::size_t seal(MutableBytes frame, std::size_t cells);
+  // The same for one cell, whose closing zeros are left out unless the trailer is in use.
+  std::size_t seal_short(MutableBytes frame);
   // The most cells for the next write. Whatever has been written cannot be passed by a quiet cell,
   // so this and the kernel's queue are each kept to what the line has lately carried in a moment.
   std::size_t batch(Time now) const;
@@ -49,8 +51,13 @@ class FrameStream {
   std::size_t held() const { return partial_.size() + unsent_.size(); }
 
  private:
+  // 0 if no frame may begin with that byte.
+  std::size_t size_of(std::uint8_t first) const;
+  std::size_t seal_as(MutableBytes frame, std::uint8_t first, std::size_t size);
+
   std::unique_ptr<Socket> socket_;
   CipherPair ciphers_;
+  const bool takes_short_frames_;
   std::chrono::seconds keep_alive_ = kKeepAlive;
   Bytes partial_;
   Bytes unsent_;

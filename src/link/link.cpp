@@ -110,7 +110,9 @@ void Link::accept(std::unique_ptr<Socket> socket) {
 }
 
 void Link::start(LinkHandshake::Result result) {
-  stream_ = std::make_unique<FrameStream>(std::move(result.socket), std::move(result.ciphers));
+  // A relay takes no short frame, or it would pass on far more than it was sent.
+  stream_ = std::make_unique<FrameStream>(std::move(result.socket), std::move(result.ciphers),
+                                          !links_.identity_);
   if (dialled_ ? !links_.dials_directly() : links_.options_.behind_proxy)
     proxy_window_ = std::make_unique<ProxyWindow>();
   // A guard that dies ends all its users' links at once. A reset is one packet for each, while an

@@ -253,7 +253,9 @@ std::size_t Link::write(std::size_t most, Order order) {
     const MutableBytes frame = buffer.subspan(used);
     const std::size_t count = fill_frame(frame, std::min(room, most - total), order, sent);
     if (count == 0) break;
-    used += stream_->seal(frame, count);
+    const Channel* alone = total + count == 1 && !sent.empty() ? find(sent[0].first) : nullptr;
+    used += alone != nullptr && alone->short_frames_ ? stream_->seal_short(frame)
+                                                     : stream_->seal(frame, count);
     total += count;
     if (count < room) break;
   }

@@ -31,6 +31,9 @@ struct AskForUpdate {
   LH_FIELDS(height, head, wait, rest, resume, extensions)
 };
 
+// An empty extension of a standing order. Its later answers may come in short frames.
+inline constexpr ExtensionTag kTakesShortFrames = may_ignore(1);
+
 // Under a standing order, entries that only tell the time wait until this long after the last
 // answer.
 inline constexpr Duration kTimeOnlyWait = 20s;

@@ -39,6 +39,11 @@ enum class CellCommand : std::uint8_t { kOpen = 1, kData = 2, kNotices = 3 };
 inline constexpr std::size_t kCommandAt = 4;
 inline constexpr std::size_t kTopicAt = 5;
 
+// A frame's first byte counts its cells. With this bit it has one cell and no trailer, and the
+// other bits count the blocks of its body that were sent. The rest are zeros.
+inline constexpr std::uint8_t kShortFrame = 0x80;
+inline constexpr std::size_t kShortFrameBlock = 64;
+
 // A cell of notices has channel 0, and holds pairs of a channel id and a number, up to the first
 // pair of zeros. The number is credit in cells, or one of these.
 inline constexpr std::size_t kNoticeSize = 8;
