@@ -389,7 +389,7 @@ bool IntroQueue::settle(const wire::Answer& answer) {
   if (!caller.hop) return true;
   // A visitor's leaving takes about as long to come as the host's answer did. One that rode asked
   // before its rendezvous was ready.
-  Duration wait = revision_ ? kLively : crowded() ? 0s : std::min(2 * last_answer_, kLively);
+  const Duration wait = revision_ ? kLively : crowded() ? 0s : std::min(2 * last_answer_, kLively);
   caller.hop = std::make_unique<AcceptedHop>(
       commons_.scheduler, std::move(caller.hop),
       std::min(wait, caller.arrived + wire::kLongestIntroduction - heard_));

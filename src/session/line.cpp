@@ -292,7 +292,7 @@ void Line::send_data(wire::StreamId stream, ByteSpan data) {
   outbox_.add_data(stream, data);
   const auto wait =
       std::chrono::floor<std::chrono::milliseconds>(round_trip_.least() / kWaitsInRoundTrip);
-  send_within(gentle_ ? 0ms : wait);
+  send_within(gentle_ || legacy_ ? 0ms : wait);
 }
 
 void Line::send_within(Duration delay) {

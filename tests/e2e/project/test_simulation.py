@@ -175,6 +175,23 @@ def test_a_dead_lookup_takes_few_cells_and_fewer_acknowledgements(tmp_path):
     assert sent["packets"] < 1.7 * sent["data_packets"]
 
 
+def test_an_idle_clients_roster_comes_in_less_than_whole_cells(tmp_path):
+    (tmp_path / "idle.toml").write_text(
+        """
+        duration_s = 600
+        warm_up_s = 200
+        settling_s = 60
+        machines = [
+          { name = "network", authorities = 1, relays = 100, relays_share_roster = true },
+          { name = "phones", clients = 4, clients_per_process = 1 },
+        ]
+        """
+    )
+    report = json.loads(simulate(tmp_path / "idle.toml").stdout)
+    # Whole cells would take 135.
+    assert report["nodes"]["phones"]["mb_per_month"] < 70
+
+
 def test_hellos_ride_in_lookups_only_if_the_scenario_asks(tmp_path):
     def wait_and_circuits(top):
         (tmp_path / "hellos.toml").write_text(top + TINY)

@@ -76,6 +76,27 @@ class LinksTest : public testing::Test {
   Links client_{loop_, {}};
 };
 
+TEST_F(LinksTest, ShortFramesCarryAnyMessageToAnOriginAndNoneToARelay) {
+  Echo server(loop_);
+  Caller caller(client_, server.peer);
+  const auto bytes_to_echo = [&](std::size_t size) {
+    const Bytes message = noise_of(size);
+    const std::uint64_t before = server.links.traffic().sent;
+    caller.received.clear();
+    caller.send(message);
+    EXPECT_TRUE(run_until(loop_, [&] { return caller.received == std::vector(1, message); }));
+    return server.links.traffic().sent - before;
+  };
+  bytes_to_echo(0);
+  server.talks.back().use_short_frames();
+  EXPECT_LT(bytes_to_echo(300), 400U);
+  for (std::size_t size = 0; size < 2100; size += 31) bytes_to_echo(size);
+
+  caller.talk.use_short_frames();
+  caller.send({});
+  EXPECT_TRUE(run_until(loop_, [&] { return caller.closed; }));
+}
+
 TEST_F(LinksTest, CarriesMessagesOfEverySizeInOrder) {
   constexpr int kRoom = kCellBodySize - wire::kFragmentHeader;
   std::vector<Bytes> sent;

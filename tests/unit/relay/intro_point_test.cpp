@@ -211,6 +211,20 @@ TEST_F(IntroPointTest, PassesOnTheVerdictAndThenOneRefusal) {
   EXPECT_EQ(client.hop, nullptr);
 }
 
+TEST_F(IntroPointTest, AVisitorWhoSoonLeavesIsNotToldThatItWasAccepted) {
+  const End& host = enrol(3);
+  const End& met = introduce(1);
+  const End& stays = introduce(2);
+  clock_.advance(200ms);
+  host.say(wire::Answers{
+      .credit = 3, .answers = {{0, wire::Verdict::kAccepted}, {1, wire::Verdict::kAccepted}}});
+  clock_.advance(300ms);
+  met.hop->on_closed();
+  clock_.advance(200ms);
+  EXPECT_EQ(met.replies(), "W");
+  EXPECT_EQ(stays.replies(), "WA");
+}
+
 TEST_F(IntroPointTest, ForwardsOnlyAgainstCreditAndSkipsThoseWhoLeft) {
   const End& host = enrol();
   introduce(1);

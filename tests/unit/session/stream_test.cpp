@@ -38,6 +38,21 @@ TEST(Streams, SmallVisitTakesOneRoundTripAndFourCells) {
   EXPECT_THAT(world.faults, IsEmpty());
 }
 
+TEST(Streams, AHeadItsBodyAndAnEndThatFollowCloselyShareACell) {
+  World world;
+  Talk& talk = world.open();
+  talk.visitor.write(80);
+  world.run_until([&] { return talk.backend.received == 80; }, 10s, 1ms);
+  for (const std::size_t size : {200, 500}) {
+    talk.backend.write(size);
+    world.clock.advance(500us);
+  }
+  talk.backend.close_writing();
+  world.run_until([&] { return talk.visitor.saw_end; }, 10s, 1ms);
+  EXPECT_EQ(talk.visitor.received, 700U);
+  EXPECT_EQ(world.circuit->sent_by(1), 1U);
+}
+
 TEST(Streams, ServerSpeaksFirst) {
   for (const bool wait : {false, true}) {
     World world;
