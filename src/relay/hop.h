@@ -17,6 +17,7 @@ class Hop {
 
   // After the first message. Sends the late signal, if the origin has asked for it and had none.
   virtual void say_late() {}
+  virtual bool may_say_late() const { return false; }
 
   Callback<ByteSpan> on_message;
   // Also when the origin lets too much pile up unread.

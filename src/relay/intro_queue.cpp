@@ -387,9 +387,11 @@ bool IntroQueue::settle(const wire::Answer& answer) {
   }
   accepted_rate_.count(heard_);
   if (!caller.hop) return true;
-  // A visitor's leaving takes about as long to come as the host's answer did. One that rode asked
-  // before its rendezvous was ready.
-  const Duration wait = revision_ ? kLively : crowded() ? 0s : std::min(2 * last_answer_, kLively);
+  // A visitor who would be told if the host were late can take silence for good news. Its leaving
+  // takes about as long to come as the host's answer did, or longer if it rode.
+  Duration wait = revision_ ? kLively : 0s;
+  if (!revision_ && caller.hop->may_say_late() && !crowded())
+    wait = std::min(2 * last_answer_, kLively);
   caller.hop = std::make_unique<AcceptedHop>(
       commons_.scheduler, std::move(caller.hop),
       std::min(wait, caller.arrived + wire::kLongestIntroduction - heard_));

@@ -16,7 +16,7 @@ class LastHop final : public Hop, Channel::Owner {
 
   void send(ByteSpan message) override;
   void allow_late_signal() { side_.may_say_late = true; }
-  bool may_say_late() const { return side_.may_say_late; }
+  bool may_say_late() const override { return side_.may_say_late; }
   void say_late() override {
     if (!handshake_ && side_.ciphers) side_.say_late();
   }

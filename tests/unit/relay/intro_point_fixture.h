@@ -14,6 +14,7 @@ namespace lh::points {
 struct End {
   Hop* hop = nullptr;
   std::vector<Bytes> heard;
+  bool asks_if_late = false;
   bool told_late = false;
 
   // One letter for each reply to a client: Waiting, Accepted, Busy, Gone, Refused, Unheard,
@@ -40,6 +41,7 @@ class RecordingHop final : public Hop {
   ~RecordingHop() override { end_.hop = nullptr; }
   void send(ByteSpan message) override { end_.heard.push_back(copy_of(message)); }
   void say_late() override { end_.told_late = true; }
+  bool may_say_late() const override { return end_.asks_if_late && !end_.told_late; }
 
  private:
   End& end_;

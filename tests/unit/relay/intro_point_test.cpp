@@ -213,14 +213,15 @@ TEST_F(IntroPointTest, PassesOnTheVerdictAndThenOneRefusal) {
 
 TEST_F(IntroPointTest, AVisitorWhoSoonLeavesIsNotToldThatItWasAccepted) {
   const End& host = enrol(3);
-  const End& met = introduce(1);
-  const End& stays = introduce(2);
-  clock_.advance(200ms);
+  End& met = introduce(1);
+  End& stays = introduce(2);
+  met.asks_if_late = stays.asks_if_late = true;
+  clock_.advance(10ms);
   host.say(wire::Answers{
       .credit = 3, .answers = {{0, wire::Verdict::kAccepted}, {1, wire::Verdict::kAccepted}}});
-  clock_.advance(300ms);
+  clock_.advance(25ms);
   met.hop->on_closed();
-  clock_.advance(200ms);
+  clock_.advance(25ms);
   EXPECT_EQ(met.replies(), "W");
   EXPECT_EQ(stays.replies(), "WA");
 }
