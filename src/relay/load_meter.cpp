@@ -10,7 +10,7 @@ constexpr Duration kWindow = 1min;
 // The beats to all authorities leave together, and make one reading.
 constexpr Duration kShortestGap = 1s;
 // In kB/s. Several times what beats, pings and the roster take.
-constexpr double kIdleRate = 16;
+constexpr double kIdleRate = 12;
 
 std::uint32_t to_one_digit(double rate) {
   double unit = 1;
