@@ -168,7 +168,7 @@ void StemCourier::send(Route& route, std::uint64_t question) {
 
 // A reserve must follow its leader in one message. Leaders share a cell if the stem's last relay
 // can tell them from reserves.
-void StemCourier::enqueue(Route& route, wire::Extend errand, bool in_reserve) {
+void StemCourier::enqueue(Route& route, const wire::Extend& errand, bool in_reserve) {
   if (!in_reserve && !route.outgoing.empty()) {
     const RelayInfo* middle = origin_.settled().find(route.stem->last_hop());
     wire::Extend marked = errand;

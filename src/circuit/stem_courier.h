@@ -66,7 +66,7 @@ class StemCourier final : public Courier {
   void send_held_back();
   void await_answer(const Route& route);
   void send(Route& route, std::uint64_t question);
-  void enqueue(Route& route, wire::Extend errand, bool in_reserve);
+  void enqueue(Route& route, const wire::Extend& errand, bool in_reserve);
   static void flush(Route& route);
   void receive(Routes::iterator route, ByteSpan message);
   void take_answer(Routes::iterator route, wire::Extended answer);

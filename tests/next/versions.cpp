@@ -26,12 +26,14 @@ wire::Versions door_versions() { return with_one_more(shipped_door_versions()); 
 
 void meet_peer(wire::Versions versions) { peer_versions = versions; }
 
-void real_start(FrameStream*, std::unique_ptr<Socket>, CipherPair) asm("__real_" LH_FRAME_STREAM);
-void start(FrameStream* self, std::unique_ptr<Socket> socket,
-           CipherPair ciphers) asm("__wrap_" LH_FRAME_STREAM);
+void real_start(FrameStream*, std::unique_ptr<Socket>, CipherPair,
+                bool) asm("__real_" LH_FRAME_STREAM);
+void start(FrameStream* self, std::unique_ptr<Socket> socket, CipherPair ciphers,
+           bool short_frames) asm("__wrap_" LH_FRAME_STREAM);
 
 // The new version counts its frames from 1. So ends that disagree on it can exchange none.
-void start(FrameStream* self, std::unique_ptr<Socket> socket, CipherPair ciphers) {
+void start(FrameStream* self, std::unique_ptr<Socket> socket, CipherPair ciphers,
+           bool short_frames) {
   const bool is_new = common_version(peer_versions, link_versions()) == link_versions().highest;
   if (is_new) {
     ByteArray<kTagSize> unused{};
@@ -39,7 +41,7 @@ void start(FrameStream* self, std::unique_ptr<Socket> socket, CipherPair ciphers
     ciphers.receive.seal({}, unused);
   }
   record(is_new ? "link new" : "link old");
-  real_start(self, std::move(socket), std::move(ciphers));
+  real_start(self, std::move(socket), std::move(ciphers), short_frames);
 }
 
 }  // namespace lh::next_release
