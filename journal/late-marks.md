@@ -14,9 +14,24 @@ The rig's `throttled`, for 120 s on eight cores of a busy machine. "Before" is b
 | Seed | p95; p99 before, s | After | Visits over 2 s | Packets a visit |
 |---|---|---|---|---|
 | 11 | 1.43; 1.93 | 1.10; 1.39 | 55, then 4 | 345, then 309 |
+| 12 | 1.28; 1.88 | 1.14; 1.49 | 42, then 18 | 325, then 298 |
+| 13 | 1.29; 1.91 | 1.25; 1.43 | 44, then 7 | 319, then 312 |
 
-Simulated for 90 s, on seeds 1 and 2, its p99 went from 1.88 and 1.85 s to 1.48 and 1.46.
-`surge-small`, `collapse-small`, `cut-small` and `flood-100-links` marked one relay in eight runs.
+No visit failed. The first 10 s, before any mark, are no better: 1.8 to 2.3 s against 2.0. The authority's CPU for a visit was 0.13 to 0.15 ms against 0.12 to 0.14, at 200 relays. It was not measured at 3,000.
+
+The rest is simulated, on seeds 7 and 8, which were not tuned on.
+
+| p99, s | No marks | Visible relays alone | Pins alone | Both |
+|---|---|---|---|---|
+| `throttled`, for 90 s | 1.88, 1.90 | 1.88, 1.89 | 1.54, 1.51 | 1.43, 1.38 |
+| `slow-relays` | 2.14, 2.10 | | | **2.03,** 1.93 |
+| `slow-machine` | 1.88, 1.98 | | | 1.88, 1.98 |
+
+We had guessed that visible relays were the main gain. But two thirds of all relays are pinnable here, and late signals already go around a visible one. `slow-machine`'s seed 8 failed 7 visits with marks, and 4 without.
+
+With 297 relays, four authorities, 12,000 clients and a settling delay of 30 s, a slice's p99 fell from 1.9 s to between 1.3 and 1.5, from the 40th second on. After a cut of 3% it was 1.4 to 1.7 s against 1.9 to 2.0, and the cut's own slices were about as before.
+
+`surge-small`, `collapse-small`, `cut-small` and `flood-100-links`, on seeds 5 to 8, marked one relay in sixteen runs. That surge served 5,980 visits against 6,089, and came before queues got only half of the cap. The large `cut-*` scenarios were not run.
 
 ## What to measure
 
@@ -42,7 +57,7 @@ We tried three rules against floods and downloads, on 48 simulated relays that w
 |---|---|
 | Whatever marks a visible relay | 11 |
 | A timer that ran 1.5 s late | 2, both floods of relays with 0.2% of a core |
-| Standing still for 1.5 s within one task, or past a wake-up | 0, of the four loads that are now tests |
+| Standing still for 1.5 s within one task, or past a wake-up | 0 |
 
 We had argued that the second was safe, since a visitor's load comes on five links and a turn of the loop reads 256 cells from each. That holds only while the relay has some CPU to spare.
 The third does not depend on the load at all: more work makes more tasks, and no longer ones. The simulation runs a task in no time, so it passes there by construction, and `LoopStall` tests the real loop.
