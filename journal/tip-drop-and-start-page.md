@@ -41,3 +41,17 @@ and `file(INSTALL)` in a pre-build script adds `DESTDIR` again. Each gave a pack
 
 nginx cannot rewrite every host in a header, so the site's content policy is replaced, and only its nonce is carried over. The new policy is what stops escapes: `sub_filter` cannot see a URL that a script builds.
 `Secure` stays on cookies, since removing it breaks `__Host-` and `SameSite=None`, and `browse` takes them.
+
+## Tried by an outsider
+
+A model tester with only the guides built all three packages from a local git URL in one run, of 18 minutes on ten busy cores.
+
+| From | Result |
+|---|---|
+| The amd64 `.deb`, in a root with only Debian's essential packages and apt | The desktop entry opened Firefox on a real X server. A wrapped address, a message and a file arrived whole. A kill of the drop in mid-upload and a full disk each gave a true page, and the form kept its text |
+| The `.zip`, under wine | A message and 9 MB arrived whole through its proxy. A private service refused, admitted and revoked it as on Linux |
+| The arm64 `.deb`, under qemu | It left a message and a file |
+| 74 variants of `network.toml`, `host.toml` and `receive.toml` | None was misread, and each refusal named its line or its cause |
+
+It found [one fault](bugs/cli/pasted-address-unseen-marks.md). A `"` in a file's name is stored as the browser's `%22`, and nothing ever removes the `.incomplete-*` of a crash.
+The block of `windows.md` and the `client.toml` in `servers.md` are not run from their pages, though tests do the same things.

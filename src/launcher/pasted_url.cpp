@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/nowide/utf/utf.hpp>
 #include <charconv>
+#include <locale>
 #include <utility>
 
 #include "base/error.h"
@@ -13,12 +15,31 @@
 namespace lh::launcher {
 namespace {
 
-using namespace std::string_view_literals;
+namespace utf = boost::nowide::utf;
 
-// White space, and what editors put where a long word may break or change direction.
-constexpr std::array kUnseen{" "sv,      "\t"sv,     "\r"sv,     "\n"sv,     "\0"sv,
-                             "\u00a0"sv, "\u00ad"sv, "\u200b"sv, "\u200c"sv, "\u200d"sv,
-                             "\u200e"sv, "\u200f"sv, "\u2060"sv, "\u3000"sv, "\ufeff"sv};
+// White space of any width, and what editors and chat programs put where a long word may break, or
+// around text that runs in another direction.
+constexpr auto kUnseen = std::to_array<std::pair<char32_t, char32_t>>({{0, ' '},
+                                                                       {0xa0, 0xa0},
+                                                                       {0xad, 0xad},
+                                                                       {0x61c, 0x61c},
+                                                                       {0x2000, 0x200f},
+                                                                       {0x2028, 0x202f},
+                                                                       {0x205f, 0x206f},
+                                                                       {0x3000, 0x3000},
+                                                                       {0xfeff, 0xfeff}});
+// What a PDF or an East Asian keyboard has in place of a host's own characters.
+constexpr auto kTypeset = std::to_array<std::pair<char32_t, std::string_view>>({{U'ﬀ', "ff"},
+                                                                                {U'ﬁ', "fi"},
+                                                                                {U'ﬂ', "fl"},
+                                                                                {U'ﬃ', "ffi"},
+                                                                                {U'ﬄ', "ffl"},
+                                                                                {U'ﬆ', "st"},
+                                                                                {U'\u2010', "-"},
+                                                                                {U'\u2011', "-"},
+                                                                                {U'。', "."},
+                                                                                {U'．', "."},
+                                                                                {U'…', "."}});
 constexpr auto kPairs =
     std::to_array<std::pair<std::string_view, std::string_view>>({{"<", ">"},
                                                                   {"(", ")"},
@@ -31,20 +52,53 @@ constexpr auto kPairs =
                                                                   {"‘", "’"},
                                                                   {"„", "“"},
                                                                   {"«", "»"},
+                                                                  {"»", "«"},
+                                                                  {"*", "*"},
+                                                                  {"【", "】"},
                                                                   {"「", "」"},
                                                                   {"（", "）"}});
 // These end a sentence.
 constexpr std::string_view kStops = ".,;:!";
 
-std::string without_unseen(std::string_view text) {
-  std::string seen;
+// With its bytes. What is not UTF-8 is a letter that no table has.
+std::pair<char32_t, std::string_view> first_letter(std::string_view text) {
+  const auto* end = text.begin();
+  const char32_t letter = utf::utf_traits<char>::decode(end, text.end());
+  return {letter, {text.begin(), end}};
+}
+
+bool is_unseen(char32_t letter) {
+  return std::ranges::any_of(kUnseen,
+                             [&](auto it) { return it.first <= letter && letter <= it.second; });
+}
+
+std::string_view without_unseen_ends(std::string_view text) {
+  std::string_view seen;
   while (!text.empty()) {
-    const auto* unseen =
-        std::ranges::find_if(kUnseen, [&](auto it) { return text.starts_with(it); });
-    if (unseen == kUnseen.end()) seen += text.front();
-    text.remove_prefix(unseen == kUnseen.end() ? 1 : unseen->size());
+    const auto [letter, bytes] = first_letter(text);
+    if (!is_unseen(letter)) seen = {(seen.empty() ? bytes : seen).begin(), bytes.end()};
+    text.remove_prefix(bytes.size());
   }
   return seen;
+}
+
+std::string as_typed(std::string_view text) {
+  std::string typed;
+  while (!text.empty()) {
+    const auto [letter, bytes] = first_letter(text);
+    const auto* set = std::ranges::find(kTypeset, letter, &decltype(kTypeset)::value_type::first);
+    if (!is_unseen(letter)) typed += set != kTypeset.end() ? set->second : bytes;
+    text.remove_prefix(bytes.size());
+  }
+  return typed;
+}
+
+// A host ends with a letter or a digit, so what follows is the sentence's, even half of a bracket.
+std::string_view without_tail(std::string_view place) {
+  const auto last = std::find_if(place.rbegin(), place.rend(), [](char byte) {
+    return std::isalnum(byte, std::locale::classic());
+  });
+  return {place.begin(), last.base()};
 }
 
 // Without its line breaks, and the space and a mail's quoting marks around them.
@@ -65,10 +119,7 @@ std::string_view without_stops(std::string_view text) {
 // A closing bracket with no opening one in front is left, since a path may end with it.
 std::string_view unwrapped(std::string_view text) {
   for (std::size_t before = 0; std::exchange(before, text.size()) != text.size();) {
-    for (const std::string_view unseen : kUnseen) {
-      if (text.starts_with(unseen)) text.remove_prefix(unseen.size());
-      if (text.ends_with(unseen)) text.remove_suffix(unseen.size());
-    }
+    text = without_unseen_ends(text);
     if (text.starts_with('>')) text.remove_prefix(1);
     for (const auto& [opening, closing] : kPairs) {
       if (!text.starts_with(opening)) continue;
@@ -120,7 +171,7 @@ SiteUrl read_pasted_url(std::string_view pasted) {
   std::string_view rest = unwrapped(joined);
   const std::string_view scheme = take_scheme(rest);
   const std::size_t path = std::min(rest.find_first_of("/?#"), rest.size());
-  const std::string place(without_stops(without_unseen(rest.substr(0, path))));
+  const std::string place(without_tail(as_typed(rest.substr(0, path))));
   const std::size_t colon = std::min(place.find(':'), place.size());
   std::string host = lower_case(place.substr(0, colon));
   if (host.ends_with('.')) host.pop_back();

@@ -38,6 +38,22 @@ TEST(PastedUrl, IsFoundHoweverItWasCopied) {
   EXPECT_EQ(read_pasted_url(address).name, "");
 }
 
+TEST(PastedUrl, IsFoundInAChatOrAPdf) {
+  const std::string address = some_address();
+  // NOLINTBEGIN(misc-misleading-bidirectional): these are the marks that chat programs add.
+  for (const std::string& pasted :
+       {"\u202a" + address + "\u202c", "\u2068http://" + address + "\u2069",
+        "«\u202f" + address + "\u202f»", "»" + address + "«", "**" + address + "**", address + ").",
+        address + "。", address + "…", broken("\u2009"), broken("\u2010\n"), broken("\u2028")}) {
+    EXPECT_EQ(read_pasted_url(pasted).text, "http://" + address) << pasted;
+  }
+  EXPECT_EQ(read_pasted_url("\u2068" + address + "/é\u2069").text, "http://" + address + "/é");
+  // NOLINTEND(misc-misleading-bidirectional)
+  EXPECT_EQ(read_pasted_url("oﬃce．ﬁles.lantern").name, "office.files.lantern");
+  EXPECT_THROW(read_pasted_url("éa.lantern"), UsageError);
+  EXPECT_THROW(read_pasted_url(broken("\xe2\x80")), UsageError);
+}
+
 TEST(PastedUrl, IsNeverGuessed) {
   const std::string address = some_address();
   const auto twice = [&](const char* between) { return address + between + address; };
