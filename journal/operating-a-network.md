@@ -45,4 +45,4 @@ count, and takes a guard away from its users every month, each time for a new dr
 quota makes a slow relay: 500 GB is 85 kB/s, which is too slow for a guard.
 
 **A changed address** is followed by name. The authorities could tell a relay where it seems to be, but then
-one that is reached through a tunnel would advertise the wrong end.
+one that is reached through a tunnel would advertise the wrong end. So that is [a choice](relay-address.md), since 0.5.0.

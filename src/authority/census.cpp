@@ -100,6 +100,14 @@ void Census::enrol(const wire::Description& description) {
   on_change();
 }
 
+void Census::probe_again(const NodeId& id) {
+  const auto found = relays_.find(id);
+  if (found == relays_.end()) return;
+  for (Address& address : found->second.addresses) {
+    if (address.probe_at) address.probe_at = scheduler_.now();
+  }
+}
+
 void Census::beat(const NodeId& id, const wire::Beat& beat) {
   const auto found = relays_.find(id);
   if (found == relays_.end()) return;

@@ -23,6 +23,8 @@ class Census {
 
   // The description has been verified.
   void enrol(const wire::Description& description);
+  // The relay has called from a new address, so those that it gave may no longer work.
+  void probe_again(const NodeId& id);
   void beat(const NodeId& id, const wire::Beat& beat);
   // Its conversation has ended.
   void hang_up(const NodeId& id);

@@ -21,9 +21,12 @@ void CheckInDesk::accept(std::unique_ptr<Channel> channel) {
   const auto id = channel->peer();
   // Keys are free, so strangers must not be able to keep a listed relay out.
   if (!id || (visitors_.size() >= kMostVisitors && view_->find(*id) == nullptr)) return;
-  Visitor& visitor =
-      visitors_[*id] = {std::make_unique<Conversation>(std::move(channel), kLongestMessage),
-                        std::make_unique<Timer>(scheduler_)};
+  const auto address = channel->node_address();
+  const auto seen_at = address ? std::optional(wire::SeenAt{address->ip}) : std::nullopt;
+  Visitor& visitor = visitors_[*id];
+  if (visitor.seen_at && visitor.seen_at != seen_at) census_.probe_again(*id);
+  visitor = {std::make_unique<Conversation>(std::move(channel), kLongestMessage),
+             std::make_unique<Timer>(scheduler_), seen_at};
   visitor.talk->on_message = [this, id = *id](ByteSpan message) {
     if (!receive(id, message)) dismiss(id);
   };
@@ -63,6 +66,7 @@ bool CheckInDesk::receive(const NodeId& id, ByteSpan message) {
   if (news || ++visitor.unanswered == kBeatsForVerdict) {
     visitor.told = verdict.standing;
     visitor.unanswered = 0;
+    if (visitor.seen_at) verdict.extensions.set(*visitor.seen_at);
     visitor.talk->send(wire::encode(verdict));
   }
   if (is_ahead(visitor)) on_ahead();

@@ -3,6 +3,7 @@
 #include "authority/census.h"
 #include "link/conversation.h"
 #include "link/links.h"
+#include "wire/seen_at.h"
 
 namespace lh {
 
@@ -28,6 +29,7 @@ class CheckInDesk {
   struct Visitor {
     std::unique_ptr<Conversation> talk;
     std::unique_ptr<Timer> idle;
+    std::optional<wire::SeenAt> seen_at;
     // Nothing before the first Enrol; false if it did not verify.
     std::optional<bool> enrolled;
     Height height = 0;

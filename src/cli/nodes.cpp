@@ -28,10 +28,6 @@ constexpr std::uint64_t kLeastMemory = std::uint64_t{8} << 20;
 constexpr std::uint64_t kLeastQuota = 60'000'000'000;
 constexpr Duration kResolveEvery = 10s;
 
-bool is_wildcard(const Endpoint& endpoint) {
-  return all_zero(ByteSpan(endpoint.ip).last(endpoint.is_v4() ? 4 : 16));
-}
-
 std::vector<Endpoint> endpoints(const std::vector<Setting>& settings) {
   std::vector<Endpoint> result;
   for (const Setting& setting : settings) {
@@ -48,10 +44,10 @@ std::vector<Endpoint> endpoints(const std::vector<Setting>& settings) {
 }
 
 // What others are told to dial: one address, or one of each IP version.
-std::vector<Endpoint> advertised(const std::vector<Setting>& settings) {
+std::vector<Endpoint> advertised(const std::vector<Setting>& settings, bool may_learn = false) {
   std::vector<Endpoint> result = endpoints(settings);
   for (std::size_t i = 0; i < result.size(); ++i) {
-    if (is_wildcard(result[i])) {
+    if (is_wildcard(result[i]) && (!may_learn || settings[i].host_name())) {
       refuse_address(
           settings[i],
           fmt::format("others cannot dial {}; give this machine's address in --advertise",
@@ -67,7 +63,7 @@ std::vector<Endpoint> advertised(const std::vector<Setting>& settings) {
 std::vector<Endpoint> listening(const Arguments& arguments) {
   std::vector<Endpoint> result = endpoints(arguments.all("listen"));
   if (!result.empty()) return result;
-  for (const Endpoint& dialled : advertised(arguments.all("advertise"))) {
+  for (const Endpoint& dialled : advertised(arguments.all("advertise"), true)) {
     result.push_back(*Endpoint::parse(dialled.is_v4() ? "0.0.0.0:0" : "[::]:0"));
     result.back().port = dialled.port;
   }
@@ -103,7 +99,7 @@ Limits read_limits(const Arguments& arguments) {
 Relay::Options relay_options(const Arguments& arguments) {
   const std::vector<Setting> addresses = addresses_of_relay(arguments);
   Relay::Options options;
-  options.advertise = advertised(addresses);
+  options.advertise = advertised(addresses, !arguments.all("advertise").empty());
   options.listen = listening(arguments);
   const Limits limits = read_limits(arguments);
   options.bandwidth = limits.bandwidth;
@@ -123,7 +119,15 @@ Relay::Options relay_options(const Arguments& arguments) {
   options.state = arguments["state"].path();
   options.network = NetworkFile::load(arguments["network"].path());
   for (std::size_t i = 0; i < addresses.size(); ++i) {
-    if (!options.network.parameters.private_addresses && !options.advertise[i].is_public()) {
+    const Endpoint& address = options.advertise[i];
+    if (is_wildcard(address)) {
+      if (!has_common_version(address, options.network.authorities)) {
+        addresses[i].fail(fmt::format(
+            "on this network a relay can learn only its {} address; give this one, or a name, in "
+            "--advertise",
+            address.is_v4() ? "IPv6" : "IPv4"));
+      }
+    } else if (!options.network.parameters.private_addresses && !address.is_public()) {
       refuse_address(addresses[i],
                      "this network takes only public addresses; give one in --advertise");
     }
@@ -305,27 +309,30 @@ int create_network(const Arguments& arguments) {
 }  // namespace
 
 Command relay_command() {
-  return {.name = "relay",
-          .summary = "Run a relay, which forwards traffic and holds descriptors.",
-          .example =
-              "lanternhouse relay --network network.toml --advertise relay.example.org:9400 "
-              "--bandwidth 10MB/s",
-          .options =
-              {network_option(),
-               state_option("relay"),
-               {"advertise", "HOST:PORT",
-                "What others dial; once for each IP version (default: as --listen)", Option::kList},
-               {"listen", "HOST:PORT",
-                "Where to listen (default: the advertised port, on every address)", Option::kList},
-               {"bandwidth", "RATE", "The most to send, such as 10MB/s or 80Mbit/s"},
-               {"quota", "SIZE", "The most to send and receive in a month, spread evenly"},
-               {"contact", "TEXT", "How the authorities' operators can reach you"},
-               metrics_option(),
-               {"family", "NAME", "A secret name shared by all the relays of one operator"},
-               {"card", "FILE", "The new card of an authority that has moved", Option::kList},
-               {"memory", "SIZE", "The most for circuits and their queues (default: 256MiB)"},
-               {"storage", "SIZE", "Refuse new descriptors past this, such as 1GiB"}},
-          .run = run_relay};
+  return {
+      .name = "relay",
+      .summary = "Run a relay, which forwards traffic and holds descriptors.",
+      .example =
+          "lanternhouse relay --network network.toml --advertise relay.example.org:9400 "
+          "--bandwidth 10MB/s",
+      .options = {network_option(),
+                  state_option("relay"),
+                  {"advertise", "HOST:PORT",
+                   "What others dial, once for each IP version; 0.0.0.0:PORT learns it (default: "
+                   "as --listen)",
+                   Option::kList},
+                  {"listen", "HOST:PORT",
+                   "Where to listen (default: the advertised port, on every address)",
+                   Option::kList},
+                  {"bandwidth", "RATE", "The most to send, such as 10MB/s or 80Mbit/s"},
+                  {"quota", "SIZE", "The most to send and receive in a month, spread evenly"},
+                  {"contact", "TEXT", "How the authorities' operators can reach you"},
+                  metrics_option(),
+                  {"family", "NAME", "A secret name shared by all the relays of one operator"},
+                  {"card", "FILE", "The new card of an authority that has moved", Option::kList},
+                  {"memory", "SIZE", "The most for circuits and their queues (default: 256MiB)"},
+                  {"storage", "SIZE", "Refuse new descriptors past this, such as 1GiB"}},
+      .run = run_relay};
 }
 
 Command authority_command() {

@@ -5,8 +5,10 @@
 #include <nlohmann/json.hpp>
 #include <utility>
 
+#include "base/log.h"
 #include "feed/enrolment.h"
 #include "wire/codec.h"
+#include "wire/seen_at.h"
 
 namespace lh {
 namespace {
@@ -31,27 +33,12 @@ std::string cannot_reach(const Endpoint& address) {
       address.to_string(), address.port);
 }
 
-std::optional<std::string> complaint(Standing standing, const std::vector<Endpoint>& addresses) {
-  switch (standing) {
-    case Standing::kUnreachable:
-      return cannot_reach(addresses.front());
-    case Standing::kSecondUnreachable:
-      return cannot_reach(addresses.back());
-    case Standing::kPrivateAddress:
-      return "this network takes only public addresses; give one with --advertise";
-    case Standing::kBarred:
-      return "the authorities have barred this relay";
-    case Standing::kNotApproved:
-      return "this network takes only approved relays; send its id to the authorities";
-    case Standing::kCrowded:
-      return "the roster has no room for another relay at this address or in its subnet";
-    case Standing::kOtherNetwork:
-      return "the authorities serve another network; check network.toml";
-    case Standing::kProbing:
-    case Standing::kReachable:
-      break;
-  }
-  return std::nullopt;
+std::string has_moved(const Endpoint& advertised, const Endpoint& seen) {
+  return fmt::format(
+      "the authorities see this relay at {}, and cannot reach {}: advertise {}:{} to follow its "
+      "address, or else open TCP port {} to this relay",
+      seen.to_string(), advertised.to_string(), seen.is_v4() ? "0.0.0.0" : "[::]", seen.port,
+      seen.port);
 }
 
 }  // namespace
@@ -63,6 +50,7 @@ struct CheckIn::Contact {
   AuthorityCard card;
   std::unique_ptr<Conversation> talk;
   std::optional<Standing> standing;
+  std::optional<wire::SeenAt> seen_at;
   Time heard{};
   // The last stall of which it was told.
   Time stall = Time::min();
@@ -80,6 +68,12 @@ CheckIn::CheckIn(Scheduler& scheduler, Links& links, RosterView& view, Follower&
       follower_(follower),
       options_(std::move(options)),
       subscription_(view.subscribe([this] { match_authorities(); })) {
+  // With no address at all, a relay that has only restarted would be marked down.
+  const RelayInfo* listed = view_->find(options_.key.public_key());
+  if (learns_address_ && listed != nullptr) {
+    Endpoint& own = options_.addresses.front();
+    if (listed->addresses.front().is_v4() == own.is_v4()) own.ip = listed->addresses.front().ip;
+  }
   enrol_again();
   match_authorities();
 }
@@ -88,9 +82,10 @@ CheckIn::~CheckIn() = default;
 
 void CheckIn::enrol_again() {
   const auto kilobytes = std::min<std::uint64_t>((options_.bandwidth + 999) / 1000, UINT32_MAX);
+  const bool has_address = !is_wildcard(options_.addresses.front());
   enrolment_ = enrol(options_.key, view_.chain().network(),
                      {.id = options_.key.public_key(),
-                      .addresses = options_.addresses,
+                      .addresses = has_address ? options_.addresses : std::vector<Endpoint>(),
                       .handshake_key = options_.handshake_key,
                       .incarnation = options_.incarnation().value_or(Incarnation{}),
                       .version = software_version(),
@@ -119,6 +114,31 @@ void CheckIn::follow_incarnation() {
 
 void CheckIn::move(const Endpoint& from, const Endpoint& to) {
   std::ranges::replace(options_.addresses, from, to);
+  enrol_again();
+}
+
+// With the port and IP version of its first address. The faulty authorities are too few to move it.
+std::optional<Endpoint> CheckIn::seen_by_most() const {
+  const Endpoint& own = options_.addresses.front();
+  for (const auto& contact : contacts_) {
+    if (!contact->seen_at) continue;
+    const auto agrees = [&](const auto& other) { return other->seen_at == contact->seen_at; };
+    const Endpoint seen{contact->seen_at->ip, own.port};
+    if (2 * std::ranges::count_if(contacts_, agrees) > std::ssize(contacts_) &&
+        seen.is_v4() == own.is_v4())
+      return seen;
+  }
+  return std::nullopt;
+}
+
+void CheckIn::learn_address() {
+  const auto seen = seen_by_most();
+  if (!seen || seen == options_.addresses.front()) return;
+  log::info("the authorities see this relay at {}, so it advertises that", seen->to_string());
+  options_.addresses.front() = *seen;
+  for (const auto& contact : contacts_) {
+    if (contact->standing) contact->standing = Standing::kProbing;
+  }
   enrol_again();
 }
 
@@ -190,14 +210,17 @@ void CheckIn::receive(Contact& contact, ByteSpan message) {
   const auto verdict = wire::decode<wire::CheckInVerdict>(message);
   if (!verdict) return retry(contact);
   contact.standing = verdict->standing;
+  contact.seen_at = verdict->extensions.get<wire::SeenAt>();
   contact.heard = scheduler_.now();
   contact.failures = 0;
+  if (learns_address_) learn_address();
   if (std::exchange(contact.height, verdict->height) > view_.chain().rank()) follower_.refresh();
 }
 
 void CheckIn::retry(Contact& contact) {
   contact.talk.reset();
   contact.standing.reset();
+  contact.seen_at.reset();
   contact.timer.start(retry_delay(contact.failures++, random_),
                       [this, &contact] { connect(contact); });
 }
@@ -209,6 +232,36 @@ bool CheckIn::listed() const {
          relay->handshake_key == own.handshake_key;
 }
 
+std::optional<std::string> CheckIn::complaint(Standing standing) const {
+  const std::vector<Endpoint>& addresses = options_.addresses;
+  const Endpoint& first = addresses.front();
+  if (is_wildcard(first)) {
+    return "most authorities must see this relay at one address, and do not; if that lasts, give "
+           "its address or name in --advertise";
+  }
+  switch (standing) {
+    case Standing::kUnreachable:
+      if (const auto seen = seen_by_most(); seen && seen != first) return has_moved(first, *seen);
+      return cannot_reach(first);
+    case Standing::kSecondUnreachable:
+      return cannot_reach(addresses.back());
+    case Standing::kPrivateAddress:
+      return "this network takes only public addresses; give one with --advertise";
+    case Standing::kBarred:
+      return "the authorities have barred this relay";
+    case Standing::kNotApproved:
+      return "this network takes only approved relays; send its id to the authorities";
+    case Standing::kCrowded:
+      return "the roster has no room for another relay at this address or in its subnet";
+    case Standing::kOtherNetwork:
+      return "the authorities serve another network; check network.toml";
+    case Standing::kProbing:
+    case Standing::kReachable:
+      break;
+  }
+  return std::nullopt;
+}
+
 std::optional<std::string> CheckIn::trouble() const {
   const std::size_t faults = faults_of(contacts_.size());
   std::size_t answers = 0;
@@ -217,7 +270,7 @@ std::optional<std::string> CheckIn::trouble() const {
     ++answers;
     const auto agrees = [&](const auto& other) { return other->standing == contact->standing; };
     if (std::cmp_less_equal(std::ranges::count_if(contacts_, agrees), faults)) continue;
-    if (auto why = complaint(*contact->standing, options_.addresses)) return why;
+    if (auto why = complaint(*contact->standing)) return why;
   }
   if (listed()) return std::nullopt;
   if (answers >= quorum_of(contacts_.size()))

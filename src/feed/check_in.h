@@ -8,6 +8,11 @@
 
 namespace lh {
 
+// 0.0.0.0 or [::].
+inline bool is_wildcard(const Endpoint& endpoint) {
+  return all_zero(ByteSpan(endpoint.ip).last(endpoint.is_v4() ? 4 : 16));
+}
+
 // A relay's standing conversation with every authority: who it is, that it lives, and which of
 // its seats have caught up. It costs one cell for each authority every 2 s, and a third as many
 // back.
@@ -15,7 +20,8 @@ class CheckIn {
  public:
   struct Options {
     NodeKey key;
-    // What others should dial: one address, or one of each IP version.
+    // What others should dial: one address, or one of each IP version. If the first is a wildcard,
+    // it stands for the address at which most authorities see this relay.
     std::vector<Endpoint> addresses;
     DhPublic handshake_key;
     // Asked again at each beat. No authority is called until there is one.
@@ -46,6 +52,8 @@ class CheckIn {
 
   // Whether the roster has this relay up, with its present incarnation and handshake key.
   bool listed() const;
+  // What it tells others to dial. Empty until it has learned that.
+  const std::vector<Endpoint>& addresses() const { return enrolment_.description.addresses; }
   // Why it is not listed in full, and what to do, such as which port to open.
   std::optional<std::string> trouble() const;
   // What each authority last said.
@@ -56,6 +64,9 @@ class CheckIn {
 
   void enrol_again();
   void follow_incarnation();
+  std::optional<Endpoint> seen_by_most() const;
+  void learn_address();
+  std::optional<std::string> complaint(wire::Standing standing) const;
   void match_authorities();
   Peer peer_for(const Contact& contact) const;
   void connect(Contact& contact);
@@ -69,6 +80,7 @@ class CheckIn {
   RosterView& view_;
   Follower& follower_;
   Options options_;
+  const bool learns_address_ = is_wildcard(options_.addresses.front());
   Random random_;
   Time started_ = scheduler_.now();
   wire::Enrol enrolment_;

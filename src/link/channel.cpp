@@ -54,6 +54,11 @@ std::optional<Digest> Channel::link_transcript() const {
   return link_->transcript();
 }
 
+std::optional<Endpoint> Channel::node_address() const {
+  if (!peer_ || link_ == nullptr || !link_->established()) return std::nullopt;
+  return link_->stream_->socket().remote();
+}
+
 void Channel::abandon() {
   if (link_ != nullptr) link_->abandon(*this);
 }

@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "base/endpoint.h"
 #include "base/scheduler.h"
 #include "crypto/hash.h"
 #include "crypto/signing.h"
@@ -78,6 +79,10 @@ class Channel {
   const std::optional<NodeId>& peer() const { return peer_; }
   // The same at both ends of its link, and at no other link. Nothing unless that link is open.
   std::optional<Digest> link_transcript() const;
+
+  // The far end of its link. Nothing for a client's or a host's, whose address is nobody's
+  // business.
+  std::optional<Endpoint> node_address() const;
 
   // Tells links apart, and is null once the channel has ended.
   const Link* link() const { return link_; }

@@ -20,6 +20,12 @@ std::vector<Endpoint> common_version_first(const Relay::Options& options) {
   return addresses;
 }
 
+// One that is to learn its address must call the authorities by that IP version.
+std::optional<Endpoint> source_of(const Relay::Options& options) {
+  const Endpoint first = common_version_first(options).front();
+  return is_wildcard(first) ? std::optional(Endpoint{first.ip}) : std::nullopt;
+}
+
 }  // namespace
 
 NodeKey relay_key(const Path& state) {
@@ -33,7 +39,10 @@ Relay::Relay(Loop& loop, const Options& options)
       key_(relay_key(options.state)),
       id_(key_.public_key()),
       incarnation_(random_.draw<Incarnation>()),
-      links_(loop, {.identity = key_, .bandwidth = options.bandwidth, .memory = options.memory}),
+      links_(loop, {.identity = key_,
+                    .source = source_of(options),
+                    .bandwidth = options.bandwidth,
+                    .memory = options.memory}),
       roster_(loop, options.network, options.state, options.chain),
       follower_(loop, links_, roster_, random_,
                 {.self = id_, .fallbacks = options.network.fallbacks}),
@@ -220,6 +229,8 @@ Json Relay::status() const {
                 {"hellos_passed_on", at_seats.passed_on},
                 {"hellos_declined", at_seats.declined}}},
               {"directory", directory_.status()}};
+  for (const Endpoint& address : check_in_.addresses())
+    status["advertises"].push_back(address.to_string());
   if (quota_ && quota_->limits()) status["quota_used_bytes"] = quota_->used();
   // No trouble, since a supervisor may stop a relay that is unhealthy.
   if (quota_ && quota_->used_up() && listening_)

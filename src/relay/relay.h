@@ -26,6 +26,7 @@ class Relay {
     NetworkFile network;
     Path state;
     std::vector<Endpoint> listen;
+    // See CheckIn::Options::addresses.
     std::vector<Endpoint> advertise;
     // Bytes a second; 0 for no limit.
     std::uint64_t bandwidth = 0;

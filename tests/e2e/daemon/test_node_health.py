@@ -102,7 +102,7 @@ def test_a_name_that_gives_no_usable_address_may_be_tried_again(lab, network):
     names = ["unshare", "-m", "sh", "-c", f'mount --bind {hosts} /etc/hosts && exec "$@"', "sh"]
     words = ["relay", "--network", network.file, "--state", lab.folder("relay"), "--advertise"]
     assert "cannot dial" in run(*words, "relay.example:9", prefix=names, status=1).stderr
-    run(*words, "0.0.0.0:9", status=2)
+    assert "needs an IPv4" in run(*words, "[::1]:9", status=2).stderr
 
 
 def test_a_relay_needs_the_ip_version_that_all_have(lab):
