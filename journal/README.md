@@ -108,7 +108,7 @@ and what went wrong. Today's figures are under `docs/`.
 | File | Subject |
 |---|---|
 | [introduction-points](introduction-points.md) | Keeping and replacing introduction points |
-| [host-bandwidth](host-bandwidth.md) | A cap at the links, which moved a guard and was not shipped |
+| [host-bandwidth](host-bandwidth.md) | A cap by turns at the backends, after one at the links had moved a guard |
 | [admission](admission.md) | How a host learns what load it can take |
 | [crowds](crowds.md) | What limits the visits that one host can serve |
 | [host-loops](host-loops.md) | Several event loops behind one set of guards, and the next limits |
@@ -140,6 +140,7 @@ and what went wrong. Today's figures are under `docs/`.
 | [operating-a-network](operating-a-network.md) | Votes, restarts and the package |
 | [library](library.md) | A C interface that is hard to misuse, its speed, and keys for any number of contacts |
 | [new-address](new-address.md) | How a node learns that its machine has moved |
+| [relay-address](relay-address.md) | How a relay at home learns its address from the authorities |
 | [sleep](sleep.md) | Stopping a node's clock, and a host with no pulse |
 | [idle](idle.md) | The floors of an unused node's traffic and wake-ups, and the designs that came near them |
 

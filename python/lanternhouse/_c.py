@@ -28,7 +28,8 @@ class NodeOptions(ctypes.Structure):
         ("bridges", POINTER(c_char_p)),
         ("transport_proxy", c_char_p),
         ("forget_route", c_int),
-        _RESERVED,
+        ("bandwidth", c_char_p),
+        ("reserved", c_void_p * 7),
     ]
 
 

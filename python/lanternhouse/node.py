@@ -33,6 +33,7 @@ class Node:
         bridges: Sequence[str] = (),
         transport_proxy: str | None = None,
         forget_route: bool = False,
+        bandwidth: str | None = None,
     ) -> None:
         loop = asyncio.get_running_loop()
         options = NodeOptions(
@@ -44,6 +45,7 @@ class Node:
             bridges=(ctypes.c_char_p * (len(bridges) + 1))(*map(string, bridges)),
             transport_proxy=string(transport_proxy),
             forget_route=forget_route,
+            bandwidth=string(bandwidth),
         )
         self._handle = handle_from(c.lh_node_open, options)
         self._events = Events(loop, self._handle)

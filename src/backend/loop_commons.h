@@ -56,6 +56,10 @@ class LoopCommons {
   void remove_instance(const wire::InstanceId& id);
   bool has_instance(const wire::InstanceId& id) const;
 
+  // See BandwidthCap.
+  std::atomic<Time> sending_paid_until = Time::min();
+  std::atomic<Time> receiving_paid_until = Time::min();
+
   // Another process has the state folder, for now or for good.
   std::atomic<bool> lent = false;
   // While it is lent: it has acted on all that its successors had told it by then.

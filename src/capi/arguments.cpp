@@ -1,6 +1,7 @@
 #include "capi/arguments.h"
 
 #include "base/error.h"
+#include "config/bandwidth.h"
 #include "crypto/client_key_text.h"
 #include "crypto/text.h"
 
@@ -16,8 +17,8 @@ Path read_path(const char* text, const std::string& name) {
   return std::filesystem::absolute(text);
 }
 
-// By the code that checks the daemons' options.
-AccessSettings access_of(const lh_node_options& options) {
+// For the code that checks the daemons' options.
+Setting as_flags(const lh_node_options& options) {
   Setting all;
   const auto add = [&all](std::string name, std::string field, const char* value) {
     if (value != nullptr) all.members.push_back({std::move(name), value, std::move(field)});
@@ -33,7 +34,8 @@ AccessSettings access_of(const lh_node_options& options) {
   add("reachable-ports", "reachable_ports", options.reachable_ports);
   add("upstream-proxy", "upstream_proxy", options.upstream_proxy);
   add("forget-route", "forget_route", options.forget_route != 0 ? "true" : nullptr);
-  return read_access(all);
+  add("bandwidth", "bandwidth", options.bandwidth);
+  return all;
 }
 
 }  // namespace
@@ -48,7 +50,9 @@ Settings read_settings(const lh_node_options* options) {
   Settings settings;
   settings.state = read_path(options->state, "state");
   settings.network = NetworkFile::load(read_path(options->network, "network"));
-  settings.access = access_of(*options);
+  const Setting flags = as_flags(*options);
+  settings.access = read_access(flags);
+  settings.bandwidth = read_hosts_bandwidth(flags);
   return settings;
 }
 

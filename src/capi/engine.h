@@ -9,6 +9,8 @@ struct Settings {
   Path state;
   NetworkFile network;
   AccessSettings access;
+  // See Host::Options.
+  std::uint64_t bandwidth = 0;
 };
 
 // The part of an application's node that lives on its loop. It joins the network as a client, and

@@ -16,6 +16,7 @@ Host& Engine::host() {
   if (node_.host() != nullptr) return *node_.host();
   Host::Options options;
   options.network = settings_.network;
+  options.bandwidth = settings_.bandwidth;
   return node_.start_host(folder("host"), options);
 }
 

@@ -93,7 +93,9 @@ typedef struct lh_node_options {
   /* With bridges: "127.0.0.1:PORT", where a pluggable transport that you run offers SOCKS5. */
   const char* transport_proxy;
   int forget_route;
-  void* reserved[8];
+  /* For all its listeners together, such as "2Mbit/s". */
+  const char* bandwidth;
+  void* reserved[7];
 } lh_node_options;
 
 /* It contacts nobody until it is first used. */

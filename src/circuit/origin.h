@@ -122,6 +122,7 @@ class Origin {
   // reports.
   Callback<Colour, const wire::HopRole&, const std::vector<NodeId>&> on_path;
   Json status() const;
+  std::uint64_t sent_bytes() const { return links_.traffic().sent; }
 
   // A circuit that lacks only its last hop, and may still be under construction. If the stock has a
   // choice, it has neither that end nor that vanguard. One with no path just closes.

@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "base/log.h"
 #include "cli/commands.h"
+#include "config/bandwidth.h"
 #include "daemon/daemon.h"
 #include "daemon/lender.h"
 #include "daemon/metrics.h"
@@ -182,6 +183,7 @@ int serve(const Arguments& arguments) try {
   if (const Setting* capacity = arguments.find("capacity")) {
     options.capacity = std::min<std::uint64_t>(capacity->rate() / 1000, UINT32_MAX);
   }
+  options.bandwidth = read_hosts_bandwidth(arguments);
   options.points_at_seats = !arguments.flag("separate-hello");
   const std::size_t loops = read_loops(arguments, settings);
   options.threads = read_threads(arguments, loops) - 1;
@@ -300,6 +302,7 @@ Command serve_command() {
            {"separate-hello", "",
             "Keep no introduction points at directories; =false is quicker, but shows them more",
             Option::kSwitch, "true"},
+           host_bandwidth_option(),
            {"capacity", "RATE", "What its guards should be able to carry, such as 200Mbit/s"},
            pin_third_hop_option()},
       .run = serve};

@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "cli/commands.h"
+#include "config/bandwidth.h"
 #include "crypto/address.h"
 #include "daemon/daemon.h"
 #include "daemon/network_status.h"
@@ -58,6 +59,7 @@ int serve_site(const Arguments& arguments, const std::string& role, const drop::
   Host::Options options;
   options.new_addresses = !lasting;
   options.pin_third_hop = arguments.flag("pin-third-hop");
+  options.bandwidth = read_hosts_bandwidth(arguments);
   options.network = NetworkFile::load(arguments["network"].path());
   const AccessSettings settings = read_access(arguments);
   Daemon daemon(arguments, role);
@@ -134,6 +136,7 @@ Command share_command() {
           .summary = "Offer files or folders at a new address until Ctrl-C, and print its URL.",
           .example = "lanternhouse share report.pdf photos/",
           .options = {{"path", "PATH", "A file or a folder", Option::kOperands, "", true},
+                      host_bandwidth_option(),
                       network_option(),
                       own_state("share"),
                       source_option()},
@@ -155,6 +158,7 @@ Command receive_command() {
                    Option::kSwitch},
                   {"title", "TEXT", "The page's heading", Option::kValue,
                    "Send a message or files"},
+                  host_bandwidth_option(),
                   pin_third_hop_option(),
                   network_option(),
                   own_state("receive"),

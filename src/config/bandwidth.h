@@ -14,4 +14,12 @@ inline std::uint64_t read_bandwidth(const Setting& arguments) {
   return given->rate();
 }
 
+// The same for a host. Under this, merely to refuse a small crowd would take more than the cap.
+inline std::uint64_t read_hosts_bandwidth(const Setting& arguments) {
+  const Setting* given = arguments.find("bandwidth");
+  if (given != nullptr && given->rate() < 5 * kLeastBandwidth)
+    given->fail("must be at least 50kB/s");
+  return read_bandwidth(arguments);
+}
+
 }  // namespace lh

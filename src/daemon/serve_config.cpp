@@ -165,6 +165,10 @@ Option pin_third_hop_option() {
           Option::kSwitch};
 }
 
+Option host_bandwidth_option() {
+  return {"bandwidth", "RATE", "The most to send, and to take from visitors, such as 20Mbit/s"};
+}
+
 Option early_data_option() {
   return {"early-data", "",
           "Answer sooner, but let a quantum computer read how recorded requests began",

@@ -20,6 +20,7 @@ Option health_option();
 Option max_dials_option();
 Option shared_option();
 Option pin_third_hop_option();
+Option host_bandwidth_option();
 Option early_data_option();
 // Of a service or a client.
 std::string read_name(const Setting& setting);

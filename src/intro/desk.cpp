@@ -8,7 +8,8 @@ namespace {
 
 // No visit waits for an answer, so under load many share a cell.
 constexpr Duration kBatchGap = 20ms;
-// While the credit is kept up for resumes, a cell for each "busy" would take half of a thin line.
+// While the credit is kept up for resumes, a cell for each "busy" would take half of a thin line,
+// and so it would of a low cap.
 // A point calls a host slow that is silent for a second.
 constexpr Duration kBatchGapForResumes = 700ms;
 constexpr std::size_t kAnswersWorthACell = 32;
@@ -160,7 +161,8 @@ void Desk::send_soon(bool may_wait) {
     return send();
   }
   const Time now = scheduler_.now();
-  const bool is_dear = receiver_.expects_resumes() && outbox_.answers.size() < kAnswersWorthACell;
+  const bool saves = receiver_.expects_resumes() || (may_wait && receiver_.is_capped());
+  const bool is_dear = saves && outbox_.answers.size() < kAnswersWorthACell;
   Time due = std::max(now, sent_ + (is_dear ? kBatchGapForResumes : kBatchGap));
   if (may_wait && silent_since_) {
     const Duration longest = now < slow_until_ ? kLongestSilenceIfSlow : kLongestSilence;

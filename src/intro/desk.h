@@ -68,6 +68,8 @@ class Receiver {
                           const std::function<void(Introduction::Preview)>& /*done*/) {}
   // Whether sessions have lately had to wait to resume, so that more may be waiting at the points.
   virtual bool expects_resumes() const { return false; }
+  // Whether its host has a cap on its bandwidth, which refusals must not use up.
+  virtual bool is_capped() const { return false; }
   // A point has told that many visitors that the service is busy, maybe long ago.
   virtual void note_busy(std::size_t /*visitors*/, bool /*lately*/) {}
   // For a new early key. Nothing if no early data is wanted.

@@ -84,6 +84,10 @@ Host::Host(Loop& loop, const Options& options)
       reminder_(loop),
       pulse_(loop) {
   loop_commons()->add_loop(id());
+  if (options.bandwidth > 0) {
+    commons_.sessions.cap.emplace(loop, options.bandwidth, *loop_commons(),
+                                  [this] { return origin_.sent_bytes(); });
+  }
   origin_.on_guard_timed = [this](Colour colour, Duration elapsed) {
     upkeep_.at(static_cast<std::size_t>(colour)).admission.reached_guard(elapsed);
   };

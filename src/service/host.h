@@ -23,6 +23,8 @@ class Host {
     // For both, see Origin::Options.
     std::uint32_t capacity = 0;
     bool new_addresses = false;
+    // Bytes a second each way, for all its loops together; 0 for no limit. See BandwidthCap.
+    std::uint64_t bandwidth = 0;
     // For handshakes, besides the loop's.
     std::size_t threads = 0;
     std::vector<ServiceConfig> services;

@@ -28,6 +28,7 @@ class Reception final : public Receiver {
   void read_ahead(const Introduction& introduction,
                   const std::function<void(Introduction::Preview)>& done) override;
   bool expects_resumes() const override;
+  bool is_capped() const override { return sessions_.is_capped(); }
   std::optional<wire::EarlyStamp> early_stamp() const override;
   // True if that is a change, of which the points must be told.
   bool set_early_data(bool wanted) {

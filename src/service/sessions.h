@@ -3,6 +3,7 @@
 #include <list>
 
 #include "backend/backend.h"
+#include "backend/bandwidth_cap.h"
 #include "backend/loop_commons.h"
 #include "backend/port_health.h"
 #include "backend/stream_room.h"
@@ -19,7 +20,10 @@ struct SessionCommons {
   SessionBudget budget;
   StreamRoom room;
   PortHealth::Servers servers;
+  std::optional<BandwidthCap> cap;
   std::size_t count = 0;
+
+  bool is_at_cap() { return cap && !cap->has_room(); }
 };
 
 // A session whose greeting has left, and which the client may therefore take to exist.
@@ -75,6 +79,7 @@ class Sessions {
   void take_word(const std::vector<std::string>& passed);
   // Whether the host has room for a new session for that port.
   bool has_room(std::uint16_t port) const;
+  bool is_capped() const { return commons_.cap.has_value(); }
   // Whether that port's backend is so far behind that new visitors should be turned away.
   bool backed_up(std::uint16_t port) const;
   // Whether its first stream is sure to be, so that the greeting may say so.
@@ -146,6 +151,8 @@ class Sessions {
     IdleList* list = nullptr;
     IdleList::iterator place;
     std::map<wire::StreamId, BackendDial> dials;
+    // Null without a cap.
+    std::shared_ptr<BandwidthCap::Turns> turns;
     // The numbers of the promises for which room may still be kept run from the first to before the
     // second. The greeting's is 0.
     std::uint16_t oldest_promise = 0;

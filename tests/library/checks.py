@@ -42,6 +42,20 @@ async def carry(writer, reader, data):
     assert heard == data
 
 
+async def capped():
+    with pytest.raises(lanternhouse.Error, match="bandwidth"):
+        Node("a", "network.toml", bandwidth="fast")
+    host = Node("a", "network.toml", bandwidth="200kB/s")
+    async with host, Node("b", "network.toml") as visitor:
+        listener = await listen(host)
+        reader, writer = await dial(visitor, listener.address)
+        far_reader, far_writer = await listener.accept()
+        for way in ((writer, far_reader), (far_writer, reader)):
+            began = time.monotonic()
+            await carry(*way, os.urandom(600_000))
+            assert time.monotonic() - began > 2
+
+
 async def streams():
     async with Node("a", "network.toml") as host, Node("b", "network.toml") as visitor:
         listener = await listen(host)

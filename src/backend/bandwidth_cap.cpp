@@ -1,0 +1,184 @@
+#include "backend/bandwidth_cap.h"
+
+#include "session/filter_pipe.h"
+
+namespace lh {
+namespace {
+
+// A host is busy while a round takes longer. Past twice this, turns are as short as they can be.
+// Half of it can be saved up.
+constexpr Duration kLongestRound = 500ms;
+// So 16 transfers fit in a round, or under a higher cap one for each 32 kB/s.
+constexpr std::uint64_t kTurnsInASecond = 32;
+constexpr std::uint64_t kLeastTurn = 2 << 10;
+constexpr std::uint64_t kMostTurn = 16 << 10;
+// A little less than a visit costs besides its bytes. The rest is paid as overhead.
+constexpr std::uint64_t kSetUp = 6 << 10;
+
+}  // namespace
+
+// One direction of one session.
+class BandwidthCap::Turn {
+ public:
+  // A stream's. It keeps its place among the others until it has been let through.
+  class Place {
+   public:
+    explicit Place(Turn& turn) : turn_(turn) {}
+    Place(const Place&) = delete;
+    Place& operator=(const Place&) = delete;
+    ~Place() { leave(); }
+
+    template <class Span>
+    Transfer pass(Pipe& pipe, Transfer (Pipe::*move)(Span), Span bytes) {
+      const std::size_t most = turn_.left();
+      if (most == 0) {
+        if (!number_) number_ = turn_.numbers_++;
+        return {Transfer::kWouldBlock};
+      }
+      leave();
+      const Transfer moved = (pipe.*move)(bytes.first(std::min(most, bytes.size())));
+      if (moved.status == Transfer::kDone) turn_.spend(moved.size);
+      return moved;
+    }
+    // At its last try.
+    bool was_stopped() const { return number_.has_value(); }
+    void wait(Task task) {
+      turn_.waiting_[*number_] = std::move(task);
+      turn_.await_next();
+    }
+
+   private:
+    void leave() {
+      if (number_) turn_.waiting_.erase(*std::exchange(number_, std::nullopt));
+    }
+
+    Turn& turn_;
+    std::optional<std::uint64_t> number_;
+  };
+
+  Turn(BandwidthCap& cap, Clock& clock) : cap_(cap), clock_(clock), wake_(cap.scheduler_) {}
+
+ private:
+  std::size_t left() {
+    if (left_ == 0 && cap_.scheduler_.now() >= next_) left_ = cap_.size_of_turn(clock_);
+    return left_;
+  }
+  void spend(std::size_t bytes) {
+    left_ -= bytes;
+    const Time paid = cap_.pay(clock_, bytes, cap_.scheduler_.now());
+    if (left_ == 0) next_ = paid;
+  }
+  void await_next() {
+    wake_.start_at(std::max(next_, cap_.scheduler_.now()), [this] {
+      if (waiting_.empty()) return;
+      if (left() == 0) return await_next();
+      const auto first = waiting_.extract(waiting_.begin());
+      await_next();
+      first.mapped()();
+    });
+  }
+
+  BandwidthCap& cap_;
+  Clock& clock_;
+  std::size_t left_ = 0;
+  Time next_ = Time::min();
+  std::uint64_t numbers_ = 0;
+  std::map<std::uint64_t, Task> waiting_;
+  Timer wake_;
+};
+
+struct BandwidthCap::Turns {
+  explicit Turns(BandwidthCap& cap) : sending(cap, cap.sending_), receiving(cap, cap.receiving_) {}
+  Turn sending;
+  Turn receiving;
+};
+
+class BandwidthCap::Metered final : public FilterPipe {
+ public:
+  Metered(BandwidthCap& cap, std::unique_ptr<Pipe> pipe, std::shared_ptr<Turns> turns)
+      : FilterPipe(std::move(pipe)), cap_(cap), turns_(std::move(turns)) {}
+
+  Transfer read(MutableBytes into) override {
+    const Transfer got = reads_.pass(inner(), &Pipe::read, into);
+    cap_.paid_ += got.size;
+    return got;
+  }
+  Transfer write(ByteSpan bytes) override { return writes_.pass(inner(), &Pipe::write, bytes); }
+  void when_readable(Task task) override {
+    reads_.was_stopped() ? reads_.wait(std::move(task)) : inner().when_readable(std::move(task));
+  }
+  void when_writable(Task task) override {
+    writes_.was_stopped() ? writes_.wait(std::move(task)) : inner().when_writable(std::move(task));
+  }
+  bool is_gated() const override { return reads_.was_stopped() || inner().is_gated(); }
+
+ private:
+  BandwidthCap& cap_;
+  const std::shared_ptr<Turns> turns_;
+  Turn::Place reads_{turns_->sending};
+  Turn::Place writes_{turns_->receiving};
+};
+
+BandwidthCap::BandwidthCap(Scheduler& scheduler, std::uint64_t rate, LoopCommons& commons,
+                           std::function<std::uint64_t()> sent)
+    : scheduler_(scheduler),
+      rate_(rate),
+      sending_(commons.sending_paid_until),
+      receiving_(commons.receiving_paid_until),
+      sent_(std::move(sent)) {}
+
+std::shared_ptr<BandwidthCap::Turns> BandwidthCap::make_turns() {
+  return std::make_shared<Turns>(*this);
+}
+
+std::unique_ptr<Pipe> BandwidthCap::meter(std::unique_ptr<Pipe> pipe,
+                                          std::shared_ptr<Turns> turns) {
+  return std::make_unique<Metered>(*this, std::move(pipe), std::move(turns));
+}
+
+bool BandwidthCap::has_room() {
+  pay_overhead();
+  return std::max(sending_.load(), receiving_.load()) <= scheduler_.now() + kLongestRound;
+}
+
+void BandwidthCap::admit() {
+  paid_ += kSetUp;
+  pay(sending_, kSetUp, scheduler_.now());
+}
+
+Duration BandwidthCap::cost(std::uint64_t bytes) const {
+  const std::chrono::duration<double> seconds(static_cast<double>(bytes) /
+                                              static_cast<double>(rate_));
+  return std::chrono::ceil<Duration>(seconds);
+}
+
+Time BandwidthCap::pay(Clock& clock, std::uint64_t bytes, Time since) const {
+  Time before = clock.load();
+  Time after;
+  do {
+    after = std::max(before, since - kLongestRound / 2) + cost(bytes);
+  } while (!clock.compare_exchange_weak(before, after));
+  return after;
+}
+
+// Framing, acknowledgements, refusals and upkeep. Nothing here can hold those back, so they are
+// charged half of the cap at most. Or a crowd that is only refused would keep everybody out.
+void BandwidthCap::pay_overhead() {
+  const Time since = std::exchange(looked_, scheduler_.now());
+  const std::uint64_t sent = sent_();
+  if (sent <= paid_) return;
+  const double share = in_seconds(looked_ - since) / 2;
+  const auto due =
+      std::min(sent - paid_, static_cast<std::uint64_t>(share * static_cast<double>(rate_)));
+  pay(sending_, due, since);
+  // Up to a second's worth waits for the next look.
+  paid_ = std::max(paid_ + due, sent - std::min(sent, rate_));
+}
+
+std::size_t BandwidthCap::size_of_turn(const Clock& clock) {
+  pay_overhead();
+  const bool crowded = clock.load() > scheduler_.now() + 2 * kLongestRound;
+  return crowded ? kLeastTurn : std::clamp(rate_ / kTurnsInASecond, kLeastTurn, kMostTurn);
+}
+
+}  // namespace lh

@@ -1,0 +1,52 @@
+#pragma once
+
+#include "backend/loop_commons.h"
+#include "session/pipe.h"
+
+namespace lh {
+
+// Keeps a host to a rate each way, by making its sessions take turns at their backends. What waits
+// stays in the backend or with the visitor, so no queue forms on any path, and no guard looks late.
+//
+// Each byte puts a clock ahead by its cost. A session that has had its turn waits for that clock,
+// so how far ahead it is says how long a round takes, and with that whether the host is busy.
+class BandwidthCap {
+ public:
+  // One session's share, which its streams have in common.
+  struct Turns;
+
+  // `rate` is in bytes a second, for all the loops that have these `commons`. `sent` counts all
+  // that this loop's links have sent.
+  BandwidthCap(Scheduler& scheduler, std::uint64_t rate, LoopCommons& commons,
+               std::function<std::uint64_t()> sent);
+
+  bool has_room();
+  // Pays for a new session ahead, so that a crowd cannot come in before any of it counts.
+  void admit();
+  // This must outlive both results.
+  std::shared_ptr<Turns> make_turns();
+  std::unique_ptr<Pipe> meter(std::unique_ptr<Pipe> pipe, std::shared_ptr<Turns> turns);
+
+ private:
+  class Turn;
+  class Metered;
+  using Clock = std::atomic<Time>;
+
+  Duration cost(std::uint64_t bytes) const;
+  // For bytes that began to pass then. Returns when the clock allows more.
+  Time pay(Clock& clock, std::uint64_t bytes, Time since) const;
+  void pay_overhead();
+  std::size_t size_of_turn(const Clock& clock);
+
+  Scheduler& scheduler_;
+  const std::uint64_t rate_;
+  Clock& sending_;
+  Clock& receiving_;
+  const std::function<std::uint64_t()> sent_;
+  // How much of what its links have sent, or are about to, has been paid for, and when that was
+  // last looked at.
+  std::uint64_t paid_ = 0;
+  Time looked_ = scheduler_.now();
+};
+
+}  // namespace lh

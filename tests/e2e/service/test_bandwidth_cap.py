@@ -1,0 +1,87 @@
+"""--bandwidth, in each way of hosting. A slow machine can only make these transfers longer."""
+
+import os
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+
+import pytest
+from harness import SocksError, eventually, read_exactly, run
+from harness.apps import python_check
+from harness.drops import start
+from harness.replicas import serving
+
+CAP = "--bandwidth=200kB/s"
+FILE = os.urandom(800_000)
+BUSY = 6
+
+
+@contextmanager
+def at_the_cap():
+    """Of FILE's 4 s, half a second is saved up or goes in the last turns."""
+    began = time.monotonic()
+    yield
+    assert time.monotonic() - began > 3
+
+
+def test_all_of_a_hosts_loops_share_its_cap(lab, network, client):
+    part = FILE[: len(FILE) // 8]
+    host = lab.host(network, {80: lab.site({"/": part})}, CAP, "--shared", "--loops=3")
+    address = host.address
+    eventually(lambda: serving(host) == 3, "each loop to serve")
+
+    def fetch(user):
+        patiently = ["--retry", "20", "--retry-all-errors"]
+        return client.get(address, "/", "--proxy-user", f"{user}:x", *patiently)
+
+    with at_the_cap(), ThreadPoolExecutor(8) as pool:
+        assert list(pool.map(fetch, range(8))) == [part] * 8
+
+
+def test_share_keeps_to_its_cap(lab, network, client):
+    folder = lab.folder("files")
+    (folder / "file").write_bytes(FILE)
+    _, address = start(lab, network, folder, "share", "file", CAP)
+    with at_the_cap():
+        assert client.get(address, "/file") == FILE
+
+
+def test_receive_keeps_to_its_cap(lab, network, client):
+    inbox, file = lab.folder("inbox"), lab.folder("source") / "file"
+    file.write_bytes(FILE)
+    _, address = start(lab, network, inbox, "receive", inbox, CAP)
+    with at_the_cap():
+        client.get(address, "/", "--upload-file", file)
+    assert (inbox / "file").read_bytes() == FILE
+
+
+def test_the_library_keeps_to_its_cap(lab, network):
+    python_check(lab.folder("app"), network.file, "capped")
+
+
+def test_a_host_at_its_cap_is_busy_and_goes_on_with_those_it_has(lab, network, client):
+    def endless(stream):
+        with suppress(OSError):
+            while True:
+                stream.sendall(FILE)
+
+    host = lab.host(network, {80: lab.backend(endless)}, "--bandwidth=50kB/s")
+    address, streams = host.address, []
+    with pytest.raises(SocksError) as refusal:
+        for user in range(100):
+            streams.append(lab.enter_context(client.connect(address, user=str(user))))
+    assert refusal.value.code == BUSY
+    assert streams and all(read_exactly(stream, 6000) == FILE[:6000] for stream in streams)
+
+    def serves_again():
+        with suppress(SocksError), client.connect(address, user="later") as stream:
+            return read_exactly(stream, 10) == FILE[:10]
+
+    for stream in streams:
+        stream.close()
+    eventually(serves_again)
+
+
+def test_a_cap_that_leaves_no_room_for_refusals_is_refused(lab, network):
+    flags = ["--network", network.file, "--state", lab.folder("host"), "--empty"]
+    assert "at least 50kB/s" in run("serve", *flags, "--bandwidth=49kB/s", status=2).stderr

@@ -1,0 +1,100 @@
+#include "backend/bandwidth_cap.h"
+
+#include <gtest/gtest.h>
+
+#include "../session/world.h"
+
+namespace lh {
+namespace {
+
+constexpr std::uint64_t kRate = 100'000;
+
+// One session with a capped host.
+struct CappedSession : testing::Test {
+  void SetUp() override {
+    world.wrap_backend = [this](auto pipe) { return cap.meter(std::move(pipe), turns); };
+  }
+  // The session holds the cap's pipes.
+  void TearDown() override {
+    EXPECT_TRUE(world.faults.empty());
+    world.host.reset();
+  }
+
+  sim::World world;
+  LoopCommons commons;
+  std::uint64_t sent = 0;
+  BandwidthCap cap{world.clock, kRate, commons, [this] { return sent; }};
+  std::shared_ptr<BandwidthCap::Turns> turns = cap.make_turns();
+  sim::Talk& talk = world.open(true);
+};
+
+TEST_F(CappedSession, GetsTheRateEachWay) {
+  talk.backend.write(100 * kRate);
+  talk.visitor.write(100 * kRate);
+  world.clock.advance(20s);
+  EXPECT_NEAR(talk.visitor.received, 20 * kRate, 0.5 * kRate);
+  EXPECT_NEAR(talk.backend.received, 20 * kRate, 0.5 * kRate);
+  EXPECT_TRUE(cap.has_room());
+}
+
+TEST_F(CappedSession, ItsStreamsTakeTurns) {
+  while (world.talks.size() < 5) world.open(true);
+  for (sim::Talk& each : world.talks) {
+    each.backend.write(100 * kRate);
+    each.visitor.write(100 * kRate);
+  }
+  world.clock.advance(20s);
+  for (const sim::Talk& each : world.talks) {
+    EXPECT_NEAR(each.visitor.received, 4 * kRate, kRate);
+    EXPECT_NEAR(each.backend.received, 4 * kRate, kRate);
+  }
+}
+
+TEST_F(CappedSession, KeepsABackendsLastBytesAheadOfItsReset) {
+  world.clock.advance(1s);
+  for (int i = 0; i < 40; ++i) cap.admit();
+  talk.backend.write(10'000);
+  talk.visitor.write(100'000);
+  talk.backend.crash();
+  world.clock.advance(60s);
+  EXPECT_EQ(talk.visitor.received, 10'000U);
+  EXPECT_TRUE(talk.visitor.saw_reset);
+}
+
+TEST_F(CappedSession, KeepsAVisitorsLastBytesThoughItsClientLeaves) {
+  world.clock.advance(1s);
+  talk.visitor.write(50'000);
+  talk.visitor.close_writing();
+  world.clock.advance(100ms);
+  ASSERT_LT(talk.backend.received, 50'000U);
+  world.client.reset();
+  world.clock.advance(60s);
+  EXPECT_EQ(talk.backend.received, 50'000U);
+}
+
+TEST_F(CappedSession, KeepsHalfOfTheCapThoughOverheadAloneIsOverIt) {
+  talk.backend.write(100 * kRate);
+  for (int second = 0; second < 20; ++second) {
+    sent += 10 * kRate;
+    world.clock.advance(1s);
+    ASSERT_TRUE(cap.has_room());
+  }
+  EXPECT_NEAR(talk.visitor.received, 10 * kRate, kRate);
+}
+
+TEST_F(CappedSession, WhatWasSentSlowlyWhileNobodyLookedIsNoDebt) {
+  world.clock.advance(10min);
+  sent += 100 * kRate;
+  EXPECT_TRUE(cap.has_room());
+}
+
+TEST_F(CappedSession, ACrowdIsCountedAsItComesAndByEveryLoop) {
+  BandwidthCap other_loop(world.clock, kRate, commons, [] { return 0; });
+  int admitted = 0;
+  for (; cap.has_room(); ++admitted) cap.admit();
+  EXPECT_LT(admitted, 16);
+  EXPECT_FALSE(other_loop.has_room());
+}
+
+}  // namespace
+}  // namespace lh
