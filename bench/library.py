@@ -25,7 +25,7 @@ from pathlib import Path
 import lanternhouse
 from lanternhouse._c import DialOptions, NodeOptions, c, handle_from, text_from
 
-from tests.e2e.harness import Lab, Network
+from tests.e2e.harness import Client, Lab, Network
 
 from .common import network_with_delay, parser_for, scratch_lab
 
@@ -98,7 +98,11 @@ def start(lab: Lab, network: Network, server: Callable[[Connection, Path, Path],
 
 def through_socks(lab: Lab, network: Network) -> Fetch:
     address = lab.host(network, {7: start(lab, network, serve_socket)}).address
-    client, room = lab.client(network), bytearray(BLOCK)
+    return fetch_by_socks(lab.client(network), address)
+
+
+def fetch_by_socks(client: Client, address: str) -> Fetch:
+    room = bytearray(BLOCK)
 
     def fetch(identity: str, blocks: int) -> int:
         with client.connect(address, 7, identity) as stream:

@@ -38,6 +38,7 @@ and what went wrong. Today's figures are under `docs/`.
 | [extensible-wire](extensible-wire.md) | Extensions, ranges of versions, and a stand-in for the next release |
 | [event-loop](event-loop.md) | epoll against Asio and io_uring, and one thread against several |
 | [busy-relay](busy-relay.md) | Why a relay slowed with thousands of busy circuits |
+| [cold-wake-ups](cold-wake-ups.md) | What a wake-up costs, comparing builds on a busy machine, and a host that copied its status |
 | [cpu](cpu.md) | Profiles of a visit and of bulk data, and what limits them |
 | [pages-on-real-lines](pages-on-real-lines.md) | BBR against cubic, and the floor of a page's time |
 | [second-circuit](second-circuit.md) | Two circuits for a transfer, against leaving a slow one |
