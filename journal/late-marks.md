@@ -60,7 +60,11 @@ We tried three rules against floods and downloads, on 48 simulated relays that w
 | Standing still for 1.5 s within one task, or past a wake-up | 0 |
 
 We had argued that the second was safe, since a visitor's load comes on five links and a turn of the loop reads 256 cells from each. That holds only while the relay has some CPU to spare.
-The third does not depend on the load at all: more work makes more tasks, and no longer ones. The simulation runs a task in no time, so it passes there by construction, and `LoopStall` tests the real loop.
+The third is far harder to cause: more work makes more tasks, and no longer ones. The simulation runs a task in no time, so it passes there by construction, and `LoopStall` tests the real loop.
+
+That was still not enough. A model tester ran a real guard under `SCHED_IDLE` beside two busy processes, and a visitor's load got it marked in one run of four: a busy thread of low priority loses its turn in the middle of a task.
+So the kernel's count of time on the run queue is now taken off each pause, and a kernel that keeps none yields no stall. A loop that was starved so paused 22 times in six runs, and counted no stall. No test in the tree repeats that.
+The count is read only after a long pause, so a relay's first stall may go uncounted, and its mark come one cycle later. The rig's figures above are from before this.
 
 "Late while it carries little of its weight" was rejected. An overrated relay is full while it carries little, and a flood of handshakes has few bytes.
 

@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <fstream>
 
 namespace lh {
 namespace {
@@ -78,6 +79,16 @@ void without_signals(const Task& start) {
 }
 
 void lower_thread_priority() { setpriority(PRIO_PROCESS, gettid(), PRIO_MAX - 1); }
+
+std::optional<Duration> time_on_run_queue() {
+  std::ifstream file("/proc/thread-self/schedstat");
+  std::int64_t running = 0;
+  std::int64_t waiting = 0;
+  std::int64_t turns = 0;
+  // A kernel that keeps no count gives zeros.
+  if (!(file >> running >> waiting >> turns) || turns == 0) return std::nullopt;
+  return std::chrono::nanoseconds(waiting);
+}
 
 std::optional<std::string> environment_variable(const char* name) {
   const char* value = secure_getenv(name);

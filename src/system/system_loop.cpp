@@ -4,6 +4,7 @@
 #include <atomic>
 #include <deque>
 #include <mutex>
+#include <utility>
 #include <vector>
 
 #include "system/this_process.h"
@@ -16,6 +17,8 @@ struct SystemLoop::State {
   std::atomic<Time> clock_stopped_at = Time::max();
   std::deque<Task> round;
   Time task_began;
+  // At the last long pause.
+  Duration queued{};
   std::optional<Workers> disk;
   std::optional<std::vector<std::pair<Task, Task>>> held_disk_work;
 
@@ -104,8 +107,8 @@ bool SystemLoop::turn(bool may_sleep) {
   const std::optional<Duration> sleep = may_sleep ? begin_sleep() : 0s;
   bool busy = poller_.look(sleep);
   const Time looked = now();
-  if (sleep && looked - began > *sleep) note_pause(began + *sleep, looked);
-  state.task_began = looked;
+  state.task_began = sleep && looked - began > *sleep ? began + *sleep : looked;
+  end_task();
   std::unique_lock lock(state.mutex);
   state.sleeping = false;
   busy |= !state.deferred.empty();
@@ -141,10 +144,17 @@ void SystemLoop::run_deferred() {
   }
 }
 
+// A thread of low priority waits for a processor the longer the more it works, so that wait is no
+// stall. All of it since the last long pause is taken off, which spares a look in normal life.
 void SystemLoop::end_task() {
+  State& state = *state_;
   const Time ended = now();
-  note_pause(state_->task_began, ended);
-  state_->task_began = ended;
+  const Time began = std::exchange(state.task_began, ended);
+  if (ended - began <= kStall) return;
+  if (const auto queued = time_on_run_queue())
+    note_pause(began + *queued - std::exchange(state.queued, *queued), ended);
+  // A wait during that look is in the count already, and must not pass for the next task's.
+  state.task_began = now();
 }
 
 Watch::~Watch() {

@@ -20,6 +20,8 @@ bool is_ignored(int signal);
 // Runs `start`, whose new threads take no signals: those are for the loop, or the application.
 void without_signals(const Task& start);
 void lower_thread_priority();
+// How long this thread has waited for a processor, in all. Nothing if the system does not say.
+std::optional<Duration> time_on_run_queue();
 
 // In UTF-8. The second gives each as NAME=VALUE.
 std::optional<std::string> environment_variable(const char* name);

@@ -27,6 +27,8 @@ void without_signals(const Task& start) { start(); }
 
 void lower_thread_priority() { SetThreadPriority(GetCurrentThread(), THREAD_PRIORITY_LOWEST); }
 
+std::optional<Duration> time_on_run_queue() { return std::nullopt; }
+
 std::optional<std::string> environment_variable(const char* name) {
   const std::wstring wanted = wide(name);
   std::wstring value(GetEnvironmentVariableW(wanted.c_str(), nullptr, 0), 0);

@@ -43,8 +43,11 @@ TEST(LoopStall, IsOneLongTaskAndNeverManyShortOnes) {
   EXPECT_TRUE(loop.stalled_at() == Time::min() ||
               std::max(longest, loop.now() - last) > Loop::kStall / 2);
 
-  loop.defer([] { std::this_thread::sleep_for(Loop::kStall + 10ms); });
-  loop.run_ready();
+  // Time that this thread has waited for a processor is taken off.
+  for (int pauses = 0; pauses < 5 && loop.stalled_at() <= last; ++pauses) {
+    loop.defer([] { std::this_thread::sleep_for(Loop::kStall * 3 / 2); });
+    loop.run_ready();
+  }
   EXPECT_GT(loop.stalled_at(), last);
 }
 
