@@ -119,6 +119,21 @@ The cost was the dials. In the first 25 s, clients made 1,000 to 2,600: each one
 
 The early lottery was our first guess, and is in the same late answer. Seeds 1 to 4 were tuned on, and 5 and 6 ran on a slightly later build. `collapse-small` serves 1,701, 1,871 and 1,799, against 1,638, 1,928 and 1,812.
 
+## A move that cost more than the lateness
+
+On rented machines, relays are late in bursts of tens to hundreds of milliseconds, for tens of seconds. A host then left its guard, and closed every circuit to a point.
+A service got one point back in seconds, and the others over two and a half spreads, which is minutes in a large network. Until then most of its visitors first tried a broken point.
+
+Now a first hold for under 0.5 s of lateness moves only new circuits. One host has 800 services among 50 relays, and from 10 to 40 s its guard runs for 30% of each 330 ms.
+
+| Seeds 2 and 3 | p95, s | p99, s | The worst slice's p99 | Packets a visit |
+|---|---|---|---|---|
+| All circuits leave | 1.64; 1.64 | 2.55; 2.79 | 4.02; 4.16 | 345; 340 |
+| Those to points stay | 1.17; 1.24 | 1.71; 1.97 | 2.04; 2.52 | 318; 312 |
+
+Seed 4 of `slow-machine` and seed 5 of `slow-relays` are unchanged. A pin that gets worse keeps the points until it is silent, is marked, or is passed over again after one or two minutes.
+Nobody has counted how often hosts moved on the rented machines.
+
 ## Two smaller faults
 
 - **A dead guard passed for a queue for 20 s,** if a host's echo had been late under load. But an echo also waits in the host's own socket. Now only TCP's round trip counts, and `OneThatDiesOnALoadedLineIsStillLeft` passes on 6 seeds of 8, from 2. Downloads moved no host on 20 seeds.

@@ -13,7 +13,6 @@ constexpr Duration kSampleGap = 1s;
 constexpr Duration kLookGap = 50ms;
 constexpr Duration kTrialGap = 5s;
 constexpr double kPartsOfWeight = 4;
-constexpr int kPartsOfLateness = 8;
 // A guard is tested again before the load has used up its room, and for more than that needs.
 constexpr double kProofAhead = 1.5;
 constexpr double kProofTimesLoad = 4;
@@ -220,12 +219,10 @@ bool Failover::begin_trial(const PinHop& pin, const RelayInfo& other) {
   if (pin.is_guard() && !context_.links.quickest(other.id) && !may_dial(pin.guard)) return false;
   const double rate = std::max(2 * load, policy_.least_rate);
   const PinHop rival{pin.is_guard() ? other.id : pin.guard, other.id};
-  // It must save half of the delay. If it is late by its own standard, the queue is everywhere,
-  // unless that is a small part of the late pin's.
+  // It must save half of the delay. If it is late by its own standard, the queue is everywhere.
   const Duration saving = health_.lateness(pin) / 2;
-  const Duration allowed = std::max(policy_.limit / 2, health_.lateness(pin) / kPartsOfLateness);
-  const auto is_prompt = [this, rival, saving, allowed](Duration taken) {
-    return health_.lateness(rival) <= saving && taken <= quickest(rival) + allowed;
+  const auto is_prompt = [this, rival, saving](Duration taken) {
+    return health_.lateness(rival) <= saving && taken <= quickest(rival) + policy_.limit / 2;
   };
   suspects_.at(pin).trial = std::make_unique<PinTrial>(
       context_,
@@ -284,12 +281,13 @@ std::shared_ptr<Trunk> Failover::trunk_to(const PinHop& pin) {
 void Failover::end_trial(PinHop pin, bool passed) {
   const bool leaves = passed && health_.verdict(pin) == PinHealth::Verdict::kLate &&
                       choice_.alternative(pin) != nullptr && !is_excused(pin);
+  const bool mild = suspects_.at(pin).worst < PinLoad::kStall;
   dismiss(pin);
   if (!passed) histories_[pin].next_trial = now() + kTrialGap;
   if (!leaves) return;
   log::info("a {} is late, so another takes its place for a while",
             pin.is_guard() ? "guard" : "vanguard");
-  choice_.pass_over(pin, policy_.hold);
+  choice_.pass_over(pin, policy_.hold, mild);
 }
 
 void Failover::dismiss(const PinHop& pin) {

@@ -71,8 +71,13 @@ void Origin::revise() {
   for (const CircuitContext& context : contexts_) {
     for (Circuit* circuit : context.followers) {
       const std::vector<NodeId>& path = circuit->path();
-      if (choice_.stood_in_for(path[0]) || guards_.is_given_up(path[0]) ||
-          (context.is_steady() && choice_.avoids({path[0], path[1]})) ||
+      const auto leaves = [&](const PinHop& pin) {
+        return options_.kind != Kind::kHost || !circuit->built() || !choice_.keeps_points(pin);
+      };
+      const PinHop vanguard{path[0], path[1]};
+      if ((choice_.stood_in_for(path[0]) && leaves(PinHop::of_guard(path[0]))) ||
+          guards_.is_given_up(path[0]) ||
+          (context.is_steady() && choice_.avoids(vanguard) && leaves(vanguard)) ||
           has_late_middle(settled(), path)) {
         circuit->abandon();
       }

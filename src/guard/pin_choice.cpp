@@ -189,7 +189,7 @@ const RelayInfo* PinChoice::alternative(const PinHop& pin) {
   return roster_->find(std::ranges::min(in_use, {}, lateness).relay);
 }
 
-void PinChoice::pass_over(const PinHop& pin, Duration hold) {
+void PinChoice::pass_over(const PinHop& pin, Duration hold, bool mild) {
   if (const RelayInfo* other = pin.is_guard() ? partner(pin.guard) : nullptr) {
     const auto found = holds_.find(PinHop::of_guard(other->id));
     if (found != holds_.end()) found->second.timer.stop();
@@ -198,10 +198,18 @@ void PinChoice::pass_over(const PinHop& pin, Duration hold) {
   if (scheduler_.now() > held.ends + kLongestHold) held.in_a_row = 0;
   // A slow guard may fall silent and return several times in one spell.
   if (!held.timer.running()) ++held.in_a_row;
+  held.mild = mild && held.in_a_row == 1;
   const Duration most = doubled(hold, held.in_a_row - 1, kLongestHold);
   held.ends = scheduler_.now() + random_.between(most / 2, most);
   held.timer.start_at(held.ends, [this] { on_changed(); });
   on_changed();
+}
+
+bool PinChoice::keeps_points(const PinHop& pin) const {
+  if (!is_held(pin) || !holds_.at(pin).mild) return false;
+  const RelayInfo* guard = find(pin.guard);
+  return guard != nullptr && guard->guard && pinned(guard->colour).contains(pin.guard) &&
+         !health_.is_silent(pin) && !is_marked_late(pin.relay);
 }
 
 }  // namespace lh

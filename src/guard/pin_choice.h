@@ -49,7 +49,11 @@ class PinChoice {
   // Where its work could go if it were late. Null if it has none, or must keep it.
   const RelayInfo* alternative(const PinHop& pin);
   // For about that long, and twice as long each time that it recurs. A guard's partner takes over.
-  void pass_over(const PinHop& pin, Duration hold);
+  // It is `mild` if the pin has been late by less than a stall.
+  void pass_over(const PinHop& pin, Duration hold, bool mild = false);
+  // It is passed over for a first, mild spell, and has no other fault. A host then leaves its
+  // circuits to points there: each that broke would cost visitors more, and take minutes to mend.
+  bool keeps_points(const PinHop& pin) const;
 
   // By the settled roster. Such a pin is passed over while the mark lasts.
   std::function<bool(const NodeId&)> is_marked_late = [](const NodeId& /*pin*/) { return false; };
@@ -60,6 +64,7 @@ class PinChoice {
     explicit Hold(Scheduler& scheduler) : timer(scheduler) {}
     Timer timer;
     int in_a_row = 0;
+    bool mild = false;
     Time ends;
   };
 

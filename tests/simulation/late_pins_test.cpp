@@ -47,11 +47,15 @@ class LatePins {
   void throttle(const NodeId& relay, Duration cycle, Duration running) {
     cycle_of(timers_.emplace_back(network_.cast.fabric), *member(relay).process, cycle, running);
   }
+  void set_delay(const NodeId& relay, Duration delay) {
+    member(relay).node.machine.set_delay(delay);
+  }
   void freeze(const NodeId& relay) { member(relay).process->freeze(true); }
   void freeze_authority() { network_.cast.members.front().process->freeze(true); }
   void wait(Duration span) { network_.run_for(span); }
 
   std::vector<NodeId> guards;
+  int dials_to_points = 0;
 
  private:
   Member& member(const NodeId& relay) {
@@ -72,8 +76,10 @@ class LatePins {
     const Colour hosts = colour_of(IdentityKey(network_.services[0]).public_key());
     const Colour used = std::is_same_v<Inside, Host> ? hosts : other(hosts);
     Origin& origin = inside<Inside>(member).origin();
-    origin.on_path = [this, used](Colour colour, const auto& /*role*/, const auto& path) {
-      if (colour == used) paths_.push_back(path);
+    origin.on_path = [this, used](Colour colour, const auto& role, const auto& path) {
+      if (colour != used) return;
+      paths_.push_back(path);
+      if (std::holds_alternative<wire::ToIntroPoint>(role)) ++dials_to_points;
     };
     for (const auto& pin : origin.pins().guards_of(used).pins) guards.push_back(pin.id);
   }
@@ -150,6 +156,22 @@ TEST_P(AnOrigin, HoldsNoLatenessAgainstAVanguardBeforeTheVotedStart) {
   pins.wait(10s);
   pins.visit(30);
   EXPECT_THAT(pins.used(1), Contains(vanguard));
+}
+
+TEST(AHost, KeepsItsPointsBehindAGuardThatIsALittleLateUntilThatFallsSilent) {
+  LatePins pins(Role::kHost);
+  pins.freeze_authority();
+  pins.dials_to_points = 0;
+  pins.set_delay(pins.guards[0], 150ms);
+  EXPECT_EQ(pins.visit(20), 20);
+  EXPECT_EQ(pins.visit(10), 10);
+  EXPECT_THAT(pins.used(0), Each(pins.guards[1]));
+  EXPECT_EQ(pins.dials_to_points, 0);
+
+  pins.freeze(pins.guards[0]);
+  pins.wait(5s);
+  EXPECT_GT(pins.dials_to_points, 0);
+  EXPECT_EQ(pins.visit(10), 10);
 }
 
 INSTANTIATE_TEST_SUITE_P(OfRole, AnOrigin, testing::Values(Role::kHost, Role::kClient),

@@ -5,7 +5,7 @@
 **Cause.** A stopped process answers every ping in the end, and any answer brought a guard back. With its first two guards stalling, a host changed among three every 2 s, and dropped 1,200 circuits each time.
 Its patience went by the link's mean round trip, which learnt the stalls, so in the end it stayed with a guard that ran for 2% of the time.
 
-**Fix.** A guard that a standby has outrun stays silent until three answers in a row are within 100 ms of its quickest. A trial allows the other pin an eighth of the late one's delay.
+**Fix.** A guard that a standby has outrun stays silent until three answers in a row are within 100 ms of its quickest.
 
 These are simulated, on one seed, which was tuned on. One host has 800 services and 22 visits a second, and half of those use the two guards.
 
@@ -15,6 +15,7 @@ These are simulated, on one seed, which was tuned on. One host has 800 services 
 | 2% of 1.45 s; 3% of 4 s | 1,036 | 2 |
 
 **What failed.** One prompt answer for each late one, judged by the usual patience, left 1 and 1,043 failing. Twice the link's quickest failed for a link that was opened during a stall.
+Letting a trial's pin be late by an eighth of the late one's delay changed no figure of `slow-relays` or `collapse-small`, and was taken out.
 
 **Not built.** Points behind both guards would spare a host its rebuilding. But the second guard would then carry visitors' hellos in normal life, and could confirm the service without delaying the first.
 So a host whose second guard is merely late still mends its points slowly, at about 20 a second: 25 visits of 3,218 failed in those 20 s, and 36 before.
