@@ -89,6 +89,11 @@ A cluster's warm-up is starved in the same way, so this is the likely cause ther
 | Before | 0.11; 0.20; 0.70 | 21 of 63; 25 of 236 | 3.00 |
 | With TCP's round trip and the answers as bounds | 0.10; 0.11; 0.12 | Under 2; 3 of 117 | 2.25 |
 
+Two more pairs on four cores ran alternately, with [the guards' fixes](bugs/guard/back-to-a-stalling-guard.md) in too. The p99 went from 2.24 and 2.18 s to 2.14 and 2.08, and the p95 from 1.44 and 1.58 to 1.36. So the gain depends on how starved the start was.
+
+On seeds 5, 7 and 9, `collapse-small` serves 4,918 visits in all with those changes, and 4,905 with them switched off. A build from earlier that day served 5,150, and the difference was not traced.
+Against that build, `surge-small` serves 1.3% fewer on five seeds, and 3.7% on the worst.
+
 TCP's round trip alone would be next to nothing behind a proxy, so it counts only down to the relay's mean.
 
 Three ideas were dropped on paper.
