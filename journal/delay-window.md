@@ -76,6 +76,27 @@ A frame that skips void records would save the new circuit, but not the queue in
   It is now 48, which is 3 s at 128 kbit/s, and 8 only beside a conversation, or on a second circuit, where 48 failed `Striping.ASlowerSecondCircuitCostsLittle`. The table above is from before this too.
 - **A false alarm cancelled the search** for the circuit that was to replace a clogged one. That search is now its own.
 
+## Sharing a line whose uplink is full
+
+Of 16 downloads on 16 and 1 Mbit/s, the slowest got a quarter of the quickest's rate, where 0.4.1 gave it a half. There were two causes.
+
+- **A held acknowledgement looked like a queue.** It frees 24 records at once, and the last of that burst waits 0.2 s behind the first, at any window. So windows sank to their least, and luck decided which had that delay excused.
+- **Some sessions had two circuits, and so two shares** of the guard's link. That is why 0.4.1 gave only a half.
+
+| The least share over the greatest, simulated on four seeds | |
+|---|---|
+| Before; 0.4.1's window | 0.22 to 0.27; 0.49 to 0.58 |
+| A queue that grows by half, or all, of others' delay | 0.19 to 0.30; 0.21 to 0.42 |
+| Others' delay is forgotten four times more slowly | 0.19 to 0.35 |
+| A least window of 96, which doubles the wait on the thinnest lines | 0.41 to 0.51 |
+| Allowing for one gap between acknowledgements; **for two** | 0.24 to 0.42; 0.40 to 0.53 |
+| **No second circuit while the link to the guard shows a queue** | 0.23 to 0.33 |
+| Both | 0.47 to 0.84 |
+| **Both, and the queue is looked for again when that circuit has come.** Eight new seeds | 0.57 to 0.80, and 0.4.1's 0.40 to 0.56 |
+
+On those eight, 16 new connections were all open in 1.5 to 3.3 s, and with 0.4.1's window in 1.8 to 12.5. The first 50 ms of the two gaps are not allowed for, so an ordinary path is as it was:
+with them, strangers' p99 beside transfers was higher on three simulated seeds of four.
+
 ## Until `steady` starts
 
 A peer can measure a window, so the new one told it the release. So did the order of streams, the gentleness beside a chat, a new session beside a backlog, the answer to Purge,

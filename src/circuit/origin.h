@@ -172,6 +172,12 @@ class Origin {
     return guard != nullptr &&
            of_colour(contexts_, colour).strain.has_backlog(guard->id, loop_.now());
   }
+  // Whether TCP shows a queue on the link to the guard in use.
+  bool has_queue_to_guard(Colour colour) {
+    const RelayInfo* guard = choice_.current(colour);
+    const auto link = guard != nullptr ? guards_.load().queued_link(guard->id) : std::nullopt;
+    return link && link->peer == guard->id;
+  }
   Hedger& hedger(Colour colour) { return of_colour(contexts_, colour).hedger; }
   // Whether relays have just refused its stems, and it has not yet made up for them, or its guard
   // is turning visits away.

@@ -260,14 +260,22 @@ void Contact::stop_resuming() {
   visit_.reset();
 }
 
-// It is a hedge, so a client makes none while its own line or the network is what is full.
+// A second circuit would share that link, and only take a second share from the other sessions.
+bool Contact::link_to_guard_is_full() const {
+  return !tunnel_->is_legacy() &&
+         visits_.origin().has_queue_to_guard(other(colour_of(visitor_.service)));
+}
+
+// It is a hedge, so a client makes none while the network is what is full.
 void Contact::seek_second_circuit() {
   if (resuming_ || second_visit_ || leaving_visit_ || now() < next_search_) return;
+  if (link_to_guard_is_full()) return;
   if (!visits_.origin().hedger(other(colour_of(visitor_.service))).allow()) return;
   next_search_ = now() + doubled(kFirstSearchGap, searches_++, kLongestSearchGap);
   second_visit_ = revisit(Visit::Run::kDraining);
   second_visit_->on_met = [this](Meeting& meeting) {
     second_visit_.reset();
+    if (link_to_guard_is_full()) return;
     tunnel_->add_circuit(std::move(meeting.circuit), std::move(meeting.established));
   };
   second_visit_->on_failed = [this](const Failure& /*failure*/) { second_visit_.reset(); };

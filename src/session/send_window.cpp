@@ -42,8 +42,16 @@ Duration SendWindow::longest_queue() const {
   return gentle_ ? kShortQueue * 3 / 4 : round_length();
 }
 
+// Records leave in a burst at each acknowledgement. They have waited one gap for it, and the last
+// of them waits another behind the first, however small the window is. The short queue already
+// allows for the usual gap.
+Duration SendWindow::unavoidable_delay() const {
+  const Duration bursts = std::max(2 * acknowledgement_gap_ - kShortQueue / 2, 0ns);
+  return *least_ + foreign_ + (gentle_ ? 0s : bursts);
+}
+
 Duration SendWindow::allowed_delay() const {
-  return *least_ + foreign_ + std::min(queue_, longest_queue());
+  return unavoidable_delay() + std::min(queue_, longest_queue());
 }
 
 Duration SendWindow::overdue(Time now) const {
@@ -85,6 +93,8 @@ void SendWindow::acknowledged(Time now, std::uint32_t count) {
                       static_cast<double>(batch->in_flight), batch->window};
   if (!std::exchange(least_, std::min(least_.value_or(sample.delay), sample.delay)))
     queue_ = round_length();
+  if (const Time previous = std::exchange(last_acknowledged_, now); previous > batch->sent)
+    acknowledgement_gap_ += (std::min(now - previous, round_length()) - acknowledgement_gap_) / 4;
 
   // All that was ahead of the record has arrived within its round trip.
   const auto behind = std::max(static_cast<std::int32_t>(batch->end - count), 0);
@@ -119,7 +129,7 @@ void SendWindow::time_burst(Time now, std::uint32_t count, const Batch& batch) {
 
 void SendWindow::end_round(const Round& round) {
   const Sample& standing = round.quickest;
-  const Duration queued = standing.delay - *least_ - foreign_;
+  const Duration queued = standing.delay - unavoidable_delay();
   const bool was_full = 2 * round.most_in_flight > size();
   if (queued >= shortest_queue() / 2) {
     queue_ = std::max(std::min(queue_, longest_queue()) / 2, shortest_queue());

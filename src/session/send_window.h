@@ -73,6 +73,7 @@ class SendWindow {
   Duration round_length() const;
   Duration shortest_queue() const;
   Duration longest_queue() const;
+  Duration unavoidable_delay() const;
   Duration allowed_delay() const;
   // Forgets them, and returns the batch of the newest.
   std::optional<Batch> take_acknowledged(std::uint32_t count);
@@ -92,6 +93,9 @@ class SendWindow {
   std::optional<Duration> least_;
   Duration foreign_{};
   Duration queue_{};
+  // A receiver whose uplink is full acknowledges seldom.
+  Time last_acknowledged_;
+  Duration acknowledgement_gap_{};
   std::optional<Round> round_;
   std::optional<Progress> progress_;
   // While cuts follow each other: how things stood before the last ones.
