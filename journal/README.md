@@ -94,7 +94,7 @@ and what went wrong. Today's figures are under `docs/`.
 | [session-records](session-records.md) | Resuming a session on a new circuit |
 | [session-windows](session-windows.md) | Stream windows, and the memory behind them |
 | [delay-window](delay-window.md) | A window that keeps its queue short, against a model of the path, and the first MiB |
-| [page-round-trips](page-round-trips.md) | A page of 83 requests in each browser, and its floors |
+| [page-round-trips](page-round-trips.md) | A page of 83 requests in each browser and its floors, and visits beside others' transfers |
 | [truthful-replies](truthful-replies.md) | When to tell an application that it is connected |
 | [verdicts](verdicts.md) | Leases at introduction points, and the evidence that each error needs |
 | [thin-lines](thin-lines.md) | Why a live host was called offline: its own slow line, a slow guard, and a flood |

@@ -26,13 +26,57 @@ The third would also make sheets share a thin line with every image, and so dela
 | Firefox | Two more round trips and 0.8 s of line: 2.5 | One more and 0.5 s: 1.25 |
 | Chromium | 14 more: 6.0 | 10 more: 4.0 |
 
-The goals were 2.5 and 1.5 s. Firefox misses the first by 0.5 s. Chromium is at its floor, since it makes six requests to a site at a time. We found no switch for that in version 156,
-and [the ways round it](truthful-replies.md#a-page-of-30-images) need TLS or a proxy script.
+The goals were 2.5 and 1.5 s. Chromium was at its floor, since it makes six requests to a site at a time, and version 156 has no switch for that.
+
+## Lifting those floors
+
+| Chromium against a mock proxy that answers in 0.36 s | From the first byte to `load`, s | Waves |
+|---|---|---|
+| One proxy | 5.11 | 6 at a time, 14 times |
+| **A proxy script that gives it 16 names** | 2.25 | 6, 57, 6, 6, 6, 1 |
+| HTTP/2 to the proxy, which needs TLS and a pinned certificate | 2.26 | The same |
+
+We had [turned the script down](truthful-replies.md#a-page-of-30-images), because Chromium dials by itself where a script fails, and for localhost. So only a confined browser gets it, and its resolver then knows only those 16 names.
+The start page is at a name under `localhost`, and broke until it was given the fixed proxy again. Chromium's scheduler still takes what it ranks low six at a time: deferred scripts, and images that are out of view.
+This page's images are all in view, so a long page gains less.
+
+The second change is that `browse` has the client meet the site while the browser starts. That opens no stream. The benchmark's clock starts with the navigation, so the visit leaves it, but the reader's wait does shrink by as much.
+
+| Seconds, in three runs by turns on four cores | First byte | First page | Next page |
+|---|---|---|---|
+| Firefox, before | 1.15, 1.22, 1.20 | 3.13, 3.15, 3.95 | 1.42, 1.45, 1.87 |
+| With the early meeting | 0.58, 0.63, 0.63 | 2.25, 2.65, 2.57 | 1.45, 1.45, 1.45 |
+| Chromium, before | 0.99, 1.01, 1.01 | 6.15, 6.17, 6.09 | 3.95, 3.98, 3.97 |
+| With that and the script | 0.73, 0.68, 0.69 | 3.56, 3.61, 3.61 | 1.38, 1.39, 1.39 |
+
+So the meeting gains 0.3 to 0.6 s, and the script 2.3 to 2.6. Firefox meets 2.5 s in one run of three. Chromium's floor is now the first byte and six round trips, or 2.9 s, and some of the line's 0.8 s.
 
 ## Beside other users' transfers
 
-[The shorter queue](delay-window.md) does nothing for a stranger's visit. Simulated, with ten downloads from four hosts on 10 Mbit/s, a small visit's p99 was 2.33, 2.88 and 2.53 s, and is 2.07, 2.94 and 2.50.
-Our guess is that it waits in the queue that TCP builds in the host's modem, which only the link could shorten.
+    scripts/rig run transfers
 
-On the relays of `lines`, halved and simulated with cubic, 1 MiB's median on four seeds was 9.5, 10.1, 12.1 and 9.4 s, and is 9.6, 9.6, 10.7 and 11.3. That of 4 MiB was 25, 35, 27 and 28 s, and is 25, 29, 29 and 23.
-With all of them and few downloads, one seed of three finished 13 downloads where the old window finished 33, which we did not trace. The rig's `lines` was not run.
+Eight small first visits a second go to four hosts on 8 Mbit/s, through 30 relays on 20 Mbit/s, beside six downloads and streams of which half are abandoned. Each row is one run on real processes, with guards of its own.
+
+| | p50, s | p99, s | Packets dropped |
+|---|---|---|---|
+| With no transfers | 1.00 | 1.08 | 0 |
+| As it is, in two builds | 1.49, 1.57 | 3.06, 3.58 | 12,791, 19,978 |
+| Relays declare 85% of their lines | 1.24 | 2.31 | 5,227 |
+| Relays keep their `--bandwidth`, and their lines have no limit | 1.11 | 1.80 | 51 |
+| [Every link has a proxy's window](page-round-trips-link-window.patch), for a queue of 20 to 40 ms | 1.24 | 1.87 | 257 |
+
+The goal of 1.5 s is missed. The wait is in the queues that TCP builds on full lines, where a quiet cell cannot pass: two thirds at relays, and the rest, we infer, at hosts. A session's window cannot drain them, since it must take them for others' traffic.
+The link's window can, and moved as much. But it took 1 MiB's median on `lines` from 2.26 to 2.85 s, it costs a ping in every eighth of a window, and we did not try it beside other programs' TCP. So it is not taken.
+The next try should leave a link unlimited until its own pings show a queue.
+
+## `lines`
+
+| Real processes with BBR, one run each | First byte of 1 KiB, p99 | 1 MiB, p50 |
+|---|---|---|
+| The goal: a third and a fifth of Tor's 7.1 and 10.0 s, which we did not measure again | 2.37 | 2.0 |
+| Seed 1, on a very busy machine; seed 2, after the window allowed for held acknowledgements | 3.58; 3.01 | 2.57; 2.26 |
+| Seed 2, with the link's window | 3.01 | 2.85 |
+| The floor | 2.63, 2.79 | 2.1 |
+
+Both goals are under their floors. The first floor is two simulated seeds with no loss and no transfers, where distance alone is left; with both, those seeds gave 2.82 and 2.99.
+The second is the first byte's median of 1.2 s, and [TCP's ramp](pages-on-real-lines.md#the-rest) of 0.9 s.

@@ -91,8 +91,10 @@ void open_site(const Arguments& arguments, const launcher::SiteUrl& url) {
       [&](std::unique_ptr<Socket> socket) { door.admit(pipe_of(std::move(socket))); });
   OwnClient own_client(arguments);
   while (!door.await_client()) own_client.start();
-  browser.run(proxy->endpoint(), {url.text, first_page(loop, arguments, url.text)},
-              shows_browsers_errors(arguments));
+  const std::string first = first_page(loop, arguments, url.text);
+  // A browser takes as long to start as a first visit does.
+  if (first == url.text) door.meet_ahead(url.host, url.port);
+  browser.run(proxy->endpoint(), {url.text, first}, shows_browsers_errors(arguments));
 }
 
 // What the start page asks of the client, which it keeps running. Nothing passes through its door.

@@ -95,7 +95,26 @@ std::optional<Terms> browser_terms(const KnownNames& all, const std::optional<Na
   return Terms{dialect, same_list, site};
 }
 
-void open_door(Loop& loop, Client& client, const Terms& terms, const Reply& reply) {
+// Starts a session for a door before any application asks. Its call is never attached, so no stream
+// is opened.
+struct EarlyMeeting {
+  void begin(std::string_view host, std::uint16_t port) {
+    const auto checked = destination_of({}, host, port, resolve);
+    if (!std::holds_alternative<Destination>(checked)) return;
+    call = connect(std::get<Destination>(checked));
+    call->on_open = [this] { call.reset(); };
+    call->on_failed = [this](const Failure& /*failure*/) { call.reset(); };
+  }
+
+  std::function<std::unique_ptr<Call>(Destination)> connect;
+  Resolver resolve;
+  std::unique_ptr<Call> call;
+};
+// By the place at which each door listens.
+using EarlyMeetings = std::map<std::string, std::weak_ptr<EarlyMeeting>>;
+
+void open_door(Loop& loop, Client& client, const Terms& terms, const Reply& reply,
+               EarlyMeetings& meetings) {
   // Its control connection and its listener.
   const auto files = std::make_shared<std::array<OpenFiles::Lease, 2>>(
       std::array{client.files().take(), client.files().take()});
@@ -109,7 +128,10 @@ void open_door(Loop& loop, Client& client, const Terms& terms, const Reply& repl
                                .names_for = [names = terms.names](auto /*user*/) { return names; }};
   const auto door = std::make_shared<Proxy>(loop, client.files(), any_loopback_port(),
                                             terms.dialect, connect, options);
-  reply.on_hangup([door, files] {});
+  const auto meeting = std::make_shared<EarlyMeeting>(connect, terms.names.resolve, nullptr);
+  std::erase_if(meetings, [](const auto& other) { return other.second.expired(); });
+  meetings[door->endpoint().to_string()] = meeting;
+  reply.on_hangup([door, files, meeting] {});
   const auto [lowest, highest] = wire::door_versions();
   Json answer{{"listen", door->endpoint().to_string()}, {"versions", {lowest, highest}}};
   if (terms.site) answer["address"] = format_address(*terms.site);
@@ -122,24 +144,34 @@ void answer_doors(ControlServer& control, Loop& loop, Client& client,
                   std::function<void(std::size_t)> on_count) {
   const auto count = [open = std::make_shared<std::size_t>(),
                       on_count = std::move(on_count)](int change) { on_count(*open += change); };
-  const auto on_door = [&, count](const Json& request, const Reply& reply) {
+  const auto meetings = std::make_shared<EarlyMeetings>();
+  const auto on_door = [&, count, meetings](const Json& request, const Reply& reply) {
     count(1);
     reply.on_hangup([count] { count(-1); });
     if (request.value("streams", false)) {
       const auto dialect = [&loop] { return std::make_unique<Forwarding>(loop); };
-      return open_door(loop, client, {dialect, client.names()}, reply);
+      return open_door(loop, client, {dialect, client.names()}, reply, *meetings);
     }
     const auto name = parse_name(request.value("name", ""));
     std::optional<ServiceKey> site;
     if (request.contains("address")) site = require_address(request.value("address", ""));
-    const Task open = [&, name, site, reply] {
+    const Task open = [&, name, site, reply, meetings] {
       const auto terms = browser_terms(client.names(), name, site);
       if (!terms) return reply.send(failure_json({Fault::kUnknownName}));
-      open_door(loop, client, *terms, reply);
+      open_door(loop, client, *terms, reply, *meetings);
     };
     site ? open() : once_known(client.names(), request.value("name", ""), reply, open);
   };
   control.handle("door", {"streams", "name", "address"}, on_door);
+  const auto on_meet = [&client, meetings](const Json& request, const Reply& reply) {
+    const auto found = meetings->find(request.value("door", ""));
+    const auto meeting = found != meetings->end() ? found->second.lock() : nullptr;
+    // Until then a host could tell the release by the pause before the first request.
+    if (meeting && client.roster().has_started(Capability::kSteady))
+      meeting->begin(request.value("host", ""), request.value("port", std::uint16_t{0}));
+    reply.send(Json::object());
+  };
+  control.handle("meet", {"door", "host", "port"}, on_meet);
 }
 
 }  // namespace lh

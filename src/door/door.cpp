@@ -195,6 +195,14 @@ void Door::answered(const Json& answer) {
   for (Passage& passage : passages_) passage.dial();
 }
 
+// An older client refuses this, so the answer does not matter.
+void Door::meet_ahead(const std::string& host, std::uint16_t port) {
+  if (!endpoint_) return;
+  meeting_.emplace(
+      loop_, state_,
+      Json{{"command", "meet"}, {"door", endpoint_->to_string()}, {"host", host}, {"port", port}});
+}
+
 bool Door::await_client() {
   awaited_ = true;
   Timer notice(loop_);

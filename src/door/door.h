@@ -36,6 +36,8 @@ class Door {
   // The same, but throws Error.
   void require_client();
 
+  // Has the client start a session that an application is about to need. No backend sees that.
+  void meet_ahead(const std::string& host, std::uint16_t port);
   // Joins an application to a stream of its own. `destination` is for kStreams.
   void admit(std::unique_ptr<Pipe> application, const wire::DoorRequest& destination = {});
   // For when the applications have ended: see Pump::wind_up.
@@ -61,6 +63,7 @@ class Door {
   Timer refusal_;
   Timer retry_;
   std::optional<Question> question_;
+  std::optional<Question> meeting_;
   // While the door is open.
   std::optional<Endpoint> endpoint_;
   wire::Version version_ = 0;

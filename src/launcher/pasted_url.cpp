@@ -141,12 +141,13 @@ std::string_view take_scheme(std::string_view& text) {
   return "http://";
 }
 
-void check_port(std::string_view digits) {
+std::uint16_t read_port(std::string_view digits) {
   std::uint16_t port = 0;
   const auto [end, error] = std::from_chars(digits.data(), digits.data() + digits.size(), port);
   if (error != std::errc() || end != digits.data() + digits.size() || port == 0) {
     throw UsageError("bad address: what follows its colon must be a port, from 1 to 65535");
   }
+  return port;
 }
 
 std::string mended_address(std::string host) {
@@ -182,9 +183,10 @@ SiteUrl read_pasted_url(std::string_view pasted) {
   if (host.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789-_.") != std::string::npos) {
     throw UsageError("bad address: there is other text in front of it");
   }
-  if (colon < place.size()) check_port(place.substr(colon + 1));
+  const std::uint16_t usual_port = scheme == "https://" ? 443 : 80;
   return {std::string(scheme).append(host).append(place.substr(colon)).append(rest.substr(path)),
-          is_name ? host : ""};
+          is_name ? host : "", host,
+          colon < place.size() ? read_port(place.substr(colon + 1)) : usual_port};
 }
 
 }  // namespace lh::launcher

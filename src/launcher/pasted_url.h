@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <string>
 
 namespace lh::launcher {
@@ -9,6 +10,8 @@ struct SiteUrl {
   std::string text;
   // Its host, if that is a name and not an address.
   std::string name;
+  std::string host;
+  std::uint16_t port = 0;
 };
 
 // The URL that was meant by an address, name or URL as people paste one: wrapped over lines, quoted

@@ -6,6 +6,7 @@
 
 #include "control/answer.h"
 #include "crypto/address.h"
+#include "crypto/base64.h"
 #include "crypto/text.h"
 #include "system/this_process.h"
 
@@ -13,10 +14,9 @@ namespace lh {
 namespace {
 
 constexpr std::array kChromiumFlags{
-    // Even localhost goes to the proxy, and no name is ever looked up.
+    // Even localhost goes to the proxy.
     "--proxy-bypass-list=<-loopback>",
-    "--host-resolver-rules=MAP * ^NOTFOUND, EXCLUDE 127.0.0.1",
-    // Or else a banner tells the reader that the rule above makes the browser less secure.
+    // Or else a banner tells the reader that the resolver's rules make the browser less secure.
     "--test-type",
     "--webrtc-ip-handling-policy=disable_non_proxied_udp",
     "--disable-quic",
@@ -174,6 +174,24 @@ Site site_of(const std::string& url) {
   return {host, domain, std::string(place.substr(host.size()))};
 }
 
+// No name is ever looked up. Chromium asks a site for six things at a time through each proxy, so
+// a script gives ours sixteen names. Tunnels keep to one, or each would need its own handshake.
+// Where a script fails, or for localhost, Chromium dials by itself. So only a confined one gets it,
+// which can then resolve nothing but those names, and the start page does not.
+std::vector<std::string> chromium_routes(const BrowserSetup& setup, const Site& site) {
+  const std::string fixed = "--proxy-server=http://" + setup.proxy.to_string();
+  if (!setup.is_confined || site.host.ends_with(".localhost"))
+    return {fixed, "--host-resolver-rules=MAP * ^NOTFOUND, EXCLUDE 127.0.0.1"};
+  const std::string script = fmt::format(
+      R"(let turn = 0;
+         function FindProxyForURL(url) {{
+           return `PROXY p${{url.startsWith("http:") ? turn++ % 16 : 0}}.proxy.invalid:{}`;
+         }})",
+      setup.proxy.port);
+  return {fixed, "--host-resolver-rules=MAP *.proxy.invalid 127.0.0.1, MAP * ^NOTFOUND",
+          "--proxy-pac-url=data:;base64," + base64(bytes_of(script))};
+}
+
 std::vector<std::string> chromium_flags(const BrowserSetup& setup, const Site& site) {
   make_private_folder(setup.profile / "Default");
   Json settings = Json::parse(kChromiumSettings);
@@ -186,7 +204,7 @@ std::vector<std::string> chromium_flags(const BrowserSetup& setup, const Site& s
     replace_file(setup.profile / "Local State", bytes_of(kUnconfinedChromiumState));
   }
   replace_file(setup.profile / "Default" / "Preferences", bytes_of(json_line(settings)));
-  flags.push_back("--proxy-server=http://" + setup.proxy.to_string());
+  std::ranges::move(chromium_routes(setup, site), std::back_inserter(flags));
   flags.push_back(
       fmt::format("--unsafely-treat-insecure-origin-as-secure="
                   "http://{0},http://{0}{1},ws://{0},ws://{0}{1},*.{0}",

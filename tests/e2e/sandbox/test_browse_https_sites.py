@@ -27,7 +27,7 @@ def wrapper(lab, name, text):
     return program
 
 
-def requests_of(lab, network, client, name, response):
+def requests_of(lab, network, client, name, response, unanswered=None):
     """Browses a site that always gives that response, and queues the heads after the first."""
 
     def site(stream):
@@ -35,6 +35,8 @@ def requests_of(lab, network, client, name, response):
             head = list(iter(lambda: lines.readline().strip(), b""))
         if head and b"favicon" not in head[0]:
             heads.put(head)
+        if unanswered and head and unanswered in head[0]:
+            return stream.recv(1)
         stream.sendall(response + b"<script src=/part></script>")
 
     if not shutil.which(name):
@@ -63,6 +65,17 @@ def test_a_websocket_carries_the_sign_in(lab, network, client, name):
     both = heads.get(timeout=PATIENCE), heads.get(timeout=PATIENCE)
     (live,) = (each for each in both if each[0] == b"GET /live HTTP/1.1")
     assert b"Cookie: __Host-session=1; __Secure-token=2" in live and b"Upgrade: websocket" in live
+
+
+@pytest.mark.parametrize("name", ["chromium", "firefox-esr"])
+def test_a_page_asks_for_many_parts_at_once(lab, network, client, name):
+    """None is answered, so each holds a connection."""
+    sheets = b"".join(b"<link rel=stylesheet href=/sheet%d>" % i for i in range(20))
+    heads = requests_of(lab, network, client, name, PLAIN_HEAD + sheets, unanswered=b"/sheet")
+    asked = set()
+    while len(asked) < 20:
+        line = heads.get(timeout=PATIENCE)[0]
+        asked |= {line} if b"/sheet" in line else set()
 
 
 @known_issue
