@@ -83,7 +83,14 @@ void Failover::note_return(const NodeId& guard) {
     choice_.pass_over(PinHop::of_guard(guard), policy_.hold);
 }
 
+// This node's own load may have silenced it, and must move nothing for longer.
 void Failover::note_return(const PinHop& vanguard) {
+  const double load = context_.links.load(vanguard.guard).peak;
+  if (!load_.is_usual(vanguard.guard, load) || !load_.has_room(vanguard.guard, load) ||
+      load_.is_heavy_beside(vanguard.guard) || load_.has_other_loops() ||
+      load + load_.peak_beside(vanguard.guard) >= most_load(vanguard)) {
+    return;
+  }
   if (context_.is_steady() && choice_.alternative(vanguard) != nullptr)
     choice_.pass_over(vanguard, policy_.hold);
 }

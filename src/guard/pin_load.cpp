@@ -33,7 +33,9 @@ void PinLoad::note_answer(const NodeId& guard, bool prompt) {
   // One answer after a long gap says little of that gap.
   const Duration gap = std::min(now - std::exchange(record.answered, now), kUsualMemory / 10);
   if (!prompt) record.late_until = now + kUsualMemory;
-  if (now < record.late_until) return;
+  // All guards lead to the same vanguards, so this load may be why one is late behind another.
+  if (std::ranges::any_of(records_, [now](const auto& it) { return now < it.second.late_until; }))
+    return;
   record.usual +=
       (links_.load(guard).rate - record.usual) * in_seconds(gap) / in_seconds(kUsualMemory);
 }
