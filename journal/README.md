@@ -15,7 +15,7 @@ and what went wrong. Today's figures are under `docs/`.
 | [hybrid-keys](hybrid-keys.md) | Where ML-KEM goes, and what documented calls cost |
 | [diet](diet.md) | Every message of a visit and of an idle hour, which went, and the floors |
 | [fewer-messages](fewer-messages.md) | Unmerged trials of a cheaper start for a service, and of fewer packets against the tail under loss |
-| [delayed-acknowledgements](delayed-acknowledgements.md) | Where a visit's packets go, an unmerged saving of an eighth, and BBR in the simulation |
+| [delayed-acknowledgements](delayed-acknowledgements.md) | Where a visit's packets go, how a sixth were saved, and BBR in the simulation |
 | [forks](forks.md) | Agreeing with pinned hops once, and why not datagrams |
 | [datagram-links](datagram-links.md) | Links over datagrams: a third fewer packets, and why TCP stays |
 | [ride](ride.md) | The hello in the lookup, and what a seat could do with it |

@@ -72,3 +72,5 @@ A model reader that wrote none of the changes read every difference to an existi
 A running Windows client is killed too, and a seat's toll is tested with `steady`. The fetch's false `no_quorum` is an expected failure. Measuring passed with `LH_SCHEDULES=17`, and one seed of the visits beside uploads runs under sanitizers.
 
 One change came after that reading, and has had no second reader. `test_nobody_past_the_guard_can_tell…` now allows today's release the tag that asks for late signals, in two messages, since its network has `steady`. Both releases must still show the same tags.
+
+Nor have two that came with [fewer packets](delayed-acknowledgements.md). That test also allows the tag that marks a lookup's second leader. And the expected failure for sessions that share a line unevenly looked at up to 12 seeds, since its one seed came to share evenly and 7 of 12 did not. That issue has since been fixed.

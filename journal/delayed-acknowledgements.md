@@ -1,13 +1,51 @@
-# A visit's packets: acknowledgements, and two spare cells
+# A visit's packets: acknowledgements, and spare cells
 
-**Built, and not merged:** links have TCP delay its acknowledgements, relays repeat a lost packet 50 ms sooner to make up for that, a lookup's errands share one cell, and a client skips echoes that its visit has just made needless.
-They take `cost-mix` from 369 packets a visit to 327, on seed 1 and with other commits in between, and save 12 to 14% on real processes. **The goal of 260 is missed.**
+Links have TCP delay its acknowledgements, relays repeat a lost packet 50 ms sooner to make up for that, and four kinds of cell are spared.
+A visit at the target's mix takes a sixth fewer packets. **The goals of 260, and 240 on real processes, are missed.** `cost-mix` itself was not run again.
 
-**[The patch](delayed-acknowledgements.patch) turns two of `simulate_test`'s 245 tests red.** One is `ThinHost.ResumesItsSessionsBeforeItTakesNewVisitorsWhenTheClientsGuardDies`, which passed with it on an earlier base. The other is `AnOrigin.LeavesALateVanguardAndKeepsItsGuard/client`, whose client goes on using a vanguard that can send 15 packets a second.
-Delayed acknowledgements alone do that, and so does the shared cell alone. So either that test passes by its seed, or the vanguard is no longer late enough. We have not found out which.
-`UsesItsSecondGuardWhileTheFirstIsLate/host` failed on that earlier base only. The unit tests were not run, and the simulated end-to-end tests only with small segments (below).
+## As merged
 
-Figures are simulated unless said. The switches are in [the trial](delayed-acknowledgements-trials.patch).
+Simulated: 99 relays, 6,000 clients, 40 visits and 20 dead lookups a second, and chats; seed 1. Each row takes one change out. Pages differ between runs, so a gain is that of the causes which the change touches.
+
+| | Packets a visit | Gain |
+|---|---|---|
+| Before | 368.7 | |
+| **All** | **309.7** | 59 |
+| No delayed acknowledgements | 343.8 | 34 |
+| A record with room does not wait a 128th of the round trip | 321.9 | 12: the stream's end came 1 ms after its last bytes, in a cell of its own on seven links |
+| A listed point does not hold `IntroAccepted` | 316.5 | 7 |
+| A lookup's leaders do not share a cell | 313.0 | 3 |
+| A first fork has its echo though a visit has just had one | 309.9 | 3 |
+
+The calm p50 stayed at 0.928 s. The record's wait gains nothing where a connection stays open and its answer is one write.
+
+| With 0.5% loss | Before | After |
+|---|---|---|
+| `lossy`: p99, s; seeds 11 to 13 | 1.64, 1.56, 1.52 | 1.52, 1.55, 1.60 |
+| 1 kB pages at 25 a second, likewise | 1.39, 1.37, 1.41 | 1.41, 1.47, 1.40 |
+| The rig, with 60 relays, 50 visits and 25 dead lookups a second, and pages of 1 and 10 kB: packets | 333, 333, 338 | 277, 278, 299 |
+| Its p99, s | 4.01, 2.36, 2.33 | 1.62, 1.46, 2.08 |
+| Its relays' ms a visit | 8.7, 9.1, 9.9 | 9.8, 9.5, 9.8 |
+
+The rig's runs alternated on a very busy machine, so their tails say little. One pair with no loss and 100 relays gave 341 and 288 packets, a p99 of 1.12 and 1.11 s, and 13.0 and 12.0 ms.
+Another run gave 379, with twice the handshakes. It began at the turn of a period, so its host was probably publishing.
+
+`IntroAccepted` was first held for everybody. That slowed what floods and older clients go by, so it is now held only for a visitor who would be told if the host were late.
+
+Two tests had kept this out. Each had found a bug: [a slow vanguard came back](bugs/circuit/slow-vanguard-comes-back.md), and [resumes waited for the solver](bugs/client/resumes-wait-for-the-solver.md).
+Relays now send fewer bytes, so a network counts as in use from 12 kB/s and not 16. The test of that had passed narrowly: on 3 seeds of 6, the earlier code also began measuring with no pause.
+
+| What is left | Packets | Why it stays |
+|---|---|---|
+| The client's last acknowledgement | 14 | A host would have to call a session idle while its last bytes may be lost |
+| Channels' ends that cross a link alone | 11 | A relay cannot tell which may wait, and the origin's word would be a mark |
+| Idle clients' rosters | 14 | [The settling delay](idle.md) |
+| The echo to the vanguard as a visit begins | 9, with `LH_NO_VANGUARD_ECHO` in [a trial](spare-cells-trials.patch) | Its worth beside slow relays was not measured |
+| A dead lookup's two spare circuits | 6 cells | [The p99 under loss](#not-taken) |
+
+All of these together would only just reach 260.
+
+The rest of this page is of the first form, which had neither the record's wait nor the held `IntroAccepted`. Figures are simulated unless said. The switches are in [the trial](delayed-acknowledgements-trials.patch).
 
 ## Where they went
 

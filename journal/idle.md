@@ -3,6 +3,8 @@
 **Problem.** With [no pulse](sleep.md#idle), an idle client still took 135 MB a month against a goal of 50. A host took 0.9 GB against 200 MB, and woke 1.7 times a second against 0.1.
 All three still miss: the host's two by about half, and the client's by choice.
 
+Since then the roster comes in [short frames](#short-frames), and a client takes 80 MB.
+
 ## The floors
 
 A cell and its acknowledgement every ten minutes come to 5.2 MB a month, as metered on a simulated line. So the goals are 10 and 38 cells in ten minutes, and 60 wake-ups. The rest of this section is arithmetic.
@@ -93,6 +95,19 @@ Dormancy reaches the goal, but we found no way to end it that is as safe as stay
 | The same, and the visit needs a head under a minute old | Safe, but no visit works while the authorities are down |
 
 So it stays the application's choice, through `sleep`. The way on is a roster for each colour, with a second source of the same colour for when the first is stale.
+
+## Short frames
+
+An answer of the roster is public and mostly zeros, so its frame leaves those out, in steps of 64 bytes. The first answer is whole, since its length would show when the node was last online.
+An onlooker can now tell these answers from other cells by their size, as well as by their rhythm. A relay takes no short frame, or it would pass on twelve times what it was sent.
+
+| `idle-period`, seeds 1 and 2 | A client's MB a month | A host's |
+|---|---|---|
+| Before (seeds 2 and 3) | 169 | 332 to 353 |
+| **Short frames** | 79, 80 | 258, 278 |
+| And an unused client lets its stems lapse (`LH_STEMS_LAPSE` in [a trial](spare-cells-trials.patch)), seed 2 | 54 | |
+
+The last still misses, and would add about six round trips to a visit after an idle hour, so it was not taken. The scenario has one authority: with four, each answer has two more signatures, for about 15 MB more.
 
 ## Wrong guesses
 
