@@ -117,7 +117,11 @@ void UpkeepGate::admit() {
   refill();
   Ticket& ticket = *waiting_.begin()->second;
   const bool has_tokens = tokens_ >= 1;
-  if (!has_tokens && scheduler_.now() < ticket.due_) {
+  const Time now = scheduler_.now();
+  // A visitor hurries its service's check, so the rest can wait out a full network.
+  const bool is_check = waiting_.begin()->first == Job::kCheck;
+  if (is_check && is_rationed()) checks_due_ = end_of_yield(Job::kCheck, now);
+  if (!has_tokens && (now < ticket.due_ || (is_check && now < checks_due_))) {
     const Duration wait =
         std::clamp<Duration>(scaled(1s, (1 - tokens_) / rate_), 1ms, kLongestStep);
     return admit_.start(wait, [this] { admit(); });

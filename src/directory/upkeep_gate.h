@@ -19,6 +19,9 @@ class UpkeepGate {
   // `is_strained` is Origin::strained.
   UpkeepGate(Scheduler& scheduler, std::function<bool()> is_strained);
 
+  // Whether the guard says that the network is full, which a thin line alone does not make it do.
+  std::function<bool()> is_rationed = [] { return false; };
+
   // A stem's middle has answered, after that long.
   void note_stem(Duration taken);
   // Nothing queues or is refused at the guard. If it does, a slow step says little of its relays.
@@ -79,6 +82,8 @@ class UpkeepGate {
   double rate_;
   double tokens_;
   Time refilled_;
+  // No check's yield ends before this.
+  Time checks_due_{};
   Line waiting_;
   Timer admit_;
 };

@@ -24,6 +24,10 @@ struct Upkeep {
         pace(origin.loop(), gate),
         admission(origin.loop()),
         watch(origin.loop(), gate) {
+    gate.is_rationed = [&origin, colour] {
+      const auto trunk = origin.guard_trunk(colour);
+      return trunk && trunk->rations();
+    };
     publishers.settled = [&origin] {
       return origin.follows_lazily() ? &origin.settled() : nullptr;
     };

@@ -80,6 +80,19 @@ TEST_F(UpkeepGateTest, ChecksAndPointsYieldOnlyForAWhileAndAuditsForGood) {
   EXPECT_LT(begun(Job::kAudit), 20);
 }
 
+TEST_F(UpkeepGateTest, ChecksYieldForAsLongAsTheGuardRations) {
+  strained_ = true;
+  gate_.is_rationed = [] { return true; };
+  begun_in(10s, 150ms, 170ms);
+  queue(300, Job::kCheck, 2);
+  clock_.advance(3min);
+  gate_.is_rationed = [] { return false; };
+  clock_.advance(25s);
+  EXPECT_LT(std::ranges::count(begun_, Job::kCheck), 40);
+  clock_.advance(35s);
+  EXPECT_EQ(std::ranges::count(begun_, Job::kCheck), 300);
+}
+
 TEST_F(UpkeepGateTest, LongAndUnequalPathsAreNoQueue) {
   begun_in(1min, 300ms, 600ms);
   EXPECT_GT(begun_in(1min, 300ms, 600ms), 1000U);
