@@ -33,7 +33,13 @@ What is less strict: with faults about, a try that no point acknowledged for 12 
 
 At the target's rate, with 2% throttled and 3% cut, twelve seeds of 37,500 had none silent, lost or refused, and a longest wait of 2.7 to 9.6 s.
 
+On real processes, with 100 relays on four cores, 84 a second, 4% throttled and a cut, the longest waits were 15.9 and 7.3 s before, and 2.7 and 5.9 s after. The first run broke the check.
+
 ## The limit
 
 On one of those twelve a point was itself throttled, and four tries got its `busy` 11.9 s after its first reply. That breaks the check, though their hedges had been served.
 We guessed that the point's pause after a stall was why, and removing that changed nothing. A reply that misses one short run of a stopped relay waits for the next. A client ends such an attempt by itself at 9 s.
+
+A stopped point can also still forward old hellos in a burst, which the host takes for a crowd and answers with busy: 114 of 1,679 on one small seed of twelve.
+
+The check `replies` still breaks when guards hold a flood back, as in `flood-*` and the rig's `slow-guard`. Those introductions reach no point, and a guard's refusal is neither a greeting nor busy. We left the check as it is.

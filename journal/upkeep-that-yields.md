@@ -94,6 +94,18 @@ So 98% is met on one seed of two, and 99.9% in each slice on neither. Seed 8002 
 Under a strain that lasts, the gate stays at its least rate. 200 spare points then took 17 minutes. A model tester also found 600 restarted services waiting for their checks, behind a proxy whose delay passed for a queue: 484 were left after 72 s.
 So a check now yields for 30 s and a point for two minutes, and then they go at 25 circuits a second. Those took under 3 minutes, and 61 s on real processes, where 0.4.1 took 51 to 72 s.
 
+That end cost a restart of every node in a network that is very short of packets, since all hosts' checks then came at once. These are `test_past_capacity.py`'s restart, run for 230 s, on seeds 12 and 13.
+
+| A check yields | Served | |
+|---|---|---|
+| For 30 s | 69.6, 72.3% | |
+| For two minutes | 72.0, 73.2% | It only moves the burst past the test's end: two slices after 150 s serve 65 and 68% |
+| For good | 76.4, 75.1% | The best, but a host on a slow line would not say `reachable` for over an hour |
+| For 30 s, and while the guard rations | 70.6, 69.8% | The burst comes as the rationing ends |
+| **Until 30 s after the guard last rationed** | 71.8, 73.9% | Two minutes after gained nothing more |
+
+Over the test's 90 s, on seeds 21 to 24 that were not tuned on, the chosen rule served 40, 35, 35 and 39%, against 34, 30, 29 and 35%. It failed 18 owed fetches against 24, with 42 false errors against 54.
+
 ## Errors
 
 A visit now blames its host or the directories only if its own path was sound: see `OwnPath`. These are the false errors in `test_past_capacity.py`'s restart of every node, on seed 2.
@@ -110,7 +122,7 @@ At first a pool that built no stems counted as cut off too. But seats are middle
 The narrower rule misses a client that is still trying its other guards: `Fetch.CountsTheWaitForItsClientTowardsItsTime` gets `no_quorum`, as it did with 0.4.1. The courier knows whether any stem's last relay answered, and should say so.
 
 That restart's three expected failures pass on some seeds and fail on seed 2, so they stay marked.
-With all the changes on this page, and others' of the same day, it serves fewer than at cc519e25. We did not isolate the cause. The first suspect is that checks now yield for only 30 s.
+With all the changes on this page, and others' of the same day, it serves fewer than at cc519e25. The cause was that checks yielded for only 30 s, which has [since changed](#yielding-has-an-end).
 
 | Seeds 2, 3 and 4 | Served | False errors | Owed fetches failed |
 |---|---|---|---|
@@ -128,6 +140,19 @@ Each was switched off.
 | Its wait behind refused circuits | `LimitedGuard.AClientThatAsksTooMuchStillUsesMostOfItsRoom` fails | Kept |
 | Turnstiles that shrink under strain | That restart fails 18 owed fetches, not 7, with 22 false errors, not 13 | Kept |
 | A courier's wait for a spare stem; one try for a point's dial while stems are refused | The tests of thin lines, slow guards and floods pass | Deleted |
+
+[A patch](refusals-and-lanes.patch) to 466e8cd8 switches off two more, at relays. These are seeds 21 and 22. The flood is `flood-100-links` with relays of `speed = 0.03` and no limit on their lines.
+
+| Served | `surge-small` | `collapse-small` | The flood's honest visits |
+|---|---|---|---|
+| As it is | 5,004, 5,673 | 90.7, 77.9% | 96.2, 97.4% |
+| No refusals for lag, nor the samples of lag that they prompt | 5,043, 5,880 | 94.4, 84.1% | 88.6, 96.3% |
+| No such refusals, with the samples | 4,933, 5,951 | 91.0, 87.6% | 96.2, 95.5% |
+| None at middle hops | 5,140, 6,001 | 92.0, 86.1% | 96.2, 95.5% |
+| One lane for all but a link's excess | 5,362, 5,729 | | 96.5, 89.7% |
+
+On four more seeds of the flood, the first four rows all had means of 94%. So refusals for lag seem to earn nothing, and at middle hops they cost about 4% of a surge.
+Both stay for now: they came from a collapse on real machines, and neither real machines nor thin lines have been tried without them.
 
 So the three steps before a visit stay. They answer for the processor, the line and the network, and each is blind to what the others see.
 
