@@ -1,6 +1,6 @@
 # One view of each pin's health
 
-All figures are simulated. Nothing here was measured on real processes. "Before" is 2cc9557f (0.4.1).
+Figures are simulated unless they say otherwise. "Before" is 2cc9557f (0.4.1).
 
 ## The problem
 
@@ -130,6 +130,8 @@ Now a first hold for under 0.5 s of lateness moves only new circuits. One host h
 |---|---|---|---|---|
 | All circuits leave | 1.64; 1.64 | 2.55; 2.79 | 4.02; 4.16 | 345; 340 |
 | Those to points stay | 1.17; 1.24 | 1.71; 1.97 | 2.04; 2.52 | 318; 312 |
+
+One pair of runs of 60 s on real processes, in which both hosts moved, agrees: the p95 went from 1.58 s to 1.14, and the p99 from 2.96 to 1.31. The later build also had other changes of that day.
 
 Seed 4 of `slow-machine` and seed 5 of `slow-relays` are unchanged. A pin that gets worse keeps the points until it is silent, is marked, or is passed over again after one or two minutes.
 Nobody has counted how often hosts moved on the rented machines.
