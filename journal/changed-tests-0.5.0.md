@@ -74,3 +74,31 @@ A running Windows client is killed too, and a seat's toll is tested with `steady
 One change came after that reading, and has had no second reader. `test_nobody_past_the_guard_can_tell…` now allows today's release the tag that asks for late signals, in two messages, since its network has `steady`. Both releases must still show the same tags.
 
 Nor have two that came with [fewer packets](delayed-acknowledgements.md). That test also allows the tag that marks a lookup's second leader. And the expected failure for sessions that share a line unevenly looked at up to 12 seeds, since its one seed came to share evenly and 7 of 12 did not. That issue has since been fixed.
+
+## The repairs, read again
+
+Another model reader compared f2e4d1a0 and c8807001 with cc519e25.
+
+| Test | Verdict |
+|---|---|
+| The check `replies` | Byte for byte as it was |
+| The two flood tests | Stricter: the old expected failure, and new plain assertions |
+| The flood tool | **Still laxer in one count.** A try may take 12 s to its point and 12 s there before it is `silent`, where it had 12 s in all. Only expected failures ask for `silent == 0` alone, and `balanced` still allows 10 s |
+| `Fetch.CountsTheWait…` | As strict: its two assertions together allow only the old answer |
+| A seat's toll | As strict before `steady`, and now tested after it |
+| Visits beside uploads | As strict in the plain build. Sanitizers see one seed of 16, and no counts |
+| Windows | It had no test then. The kill of a running client accepts a hang, but never a clean end |
+| `test_nobody_past_the_guard_can_tell…` | As strict. It excuses one tag in two messages, and both releases must still match. `LateRelays.NotBeforeTheVotedStart` covers a network without `steady` |
+
+## From 9007253c on
+
+The same reader read each change to an existing test or checker.
+
+| Change | Verdict |
+|---|---|
+| The flood tool hedges (466e8cd8) | **Weaker** for whatever reads `balanced` alone, as three assertions and the rig's report do: it was true though a try that a point held had stayed silent, if its hedge was served. The simulation's and the rig's checks still caught that |
+| The test of releases allows the leader's tag | As strict, for the same reason as above |
+| Sessions that share a line | Stricter: an expected failure on one seed must now pass on twelve |
+| A relay's `0.0.0.0` | Follows the new meaning of that address. Another bad one still exits 2 |
+| `LoopStall` | Laxer: the sleep is half as long again and has five tries, since waits for a processor no longer count |
+| Seats, late pins, the start page, the browsers' sites | Given more cases, with the same limits |

@@ -2,6 +2,7 @@
 // to another guard, nor dial one, nor leave a point. Set LH_SCHEDULES for more seeds.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/log.h"
 #include "director.h"
@@ -40,6 +41,7 @@ class Witness {
     EXPECT_THAT(lines_, testing::IsEmpty()) << "seed " << seed;
     EXPECT_EQ(dials() - dials_before_, 0U) << "seed " << seed;
   }
+  bool saw_dial() const { return dials() > dials_before_; }
 
  private:
   std::uint64_t dials() const {
@@ -78,7 +80,8 @@ constexpr const char* kThinLine = ", up_mbit = 0.5, down_mbit = 0.5, queue_ms = 
 constexpr const char* kThinnerLine = ", up_mbit = 0.25, down_mbit = 0.25, queue_ms = 300";
 constexpr const char* kHomeLine = ", up_mbit = 1, down_mbit = 8, queue_ms = 200";
 
-void expect_no_move(const std::string& scenario, Role role, std::uint64_t seed) {
+void observe(const std::string& scenario, Role role, std::uint64_t seed,
+             const std::function<void(const Witness&)>& judge) {
   Cast cast(Scenario::parse(scenario, "own load"), seed);
   const Director director(cast, false);
   cast.fabric.run_until(cast.zero + 5s);
@@ -86,10 +89,14 @@ void expect_no_move(const std::string& scenario, Role role, std::uint64_t seed) 
   {
     const Witness witness(std::ranges::find(cast.members, role, role_of)->node);
     cast.fabric.run_until(cast.zero + cast.scenario.duration);
-    witness.expect_nothing(seed);
+    judge(witness);
   }
   // The director is gone by the time that the nodes stop.
   for (const Member& member : cast.members) member.node.on_log = [](auto...) {};
+}
+
+void expect_no_move(const std::string& scenario, Role role, std::uint64_t seed) {
+  observe(scenario, role, seed, [seed](const Witness& witness) { witness.expect_nothing(seed); });
 }
 
 std::string name_of(const testing::TestParamInfo<Load>& info) { return info.param.name; }
@@ -135,6 +142,30 @@ INSTANTIATE_TEST_SUITE_P(Of, ServicesLoad,
                                               kDownload, 6},
                                          Load{"AHomeLine", "", kHomeLine, kDownloads}),
                          name_of);
+
+// In any of the first seeds. Which of them do changes with any timing.
+bool a_client_dials(const std::string& scenario) {
+  bool dialled = false;
+  for (std::uint64_t seed = 1; seed <= 16 && !dialled; ++seed)
+    observe(scenario, Role::kClient, seed, [&](const Witness& it) { dialled = it.saw_dial(); });
+  return dialled;
+}
+
+// A known issue, in over half of the runs. The queue holds two packets, so TCP shows none.
+TEST(OwnLoad, DownloadsOnAThinLineThatDropsPacketsCanMakeAClientDial) {
+  const char* line = ", up_mbit = 0.4, down_mbit = 0.4, queue_ms = 60";
+  const bool dialled = a_client_dials(
+      "congestion = 'bbr'" + fmt::format(kScenario, "", 6, "", 1, 1, line, 0.5, kDownloads));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(dialled), "dialled");
+}
+
+// A known issue: their guards are late before they begin to ration.
+TEST(OwnLoad, ASurgeCanMakeClientsDial) {
+  const char* surge = R"(kind = "visits", rate = 60, sizes = [1000], weights = [1], until_s = 15)";
+  const bool dialled =
+      a_client_dials(fmt::format(kScenario, ", packets = 300", 6, "", 1, 200, "", 1, surge));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(dialled), "dialled");
+}
 
 }  // namespace
 }  // namespace lh::sim
