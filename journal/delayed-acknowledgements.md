@@ -1,7 +1,7 @@
 # A visit's packets: acknowledgements, and spare cells
 
 Links have TCP delay its acknowledgements, relays repeat a lost packet 50 ms sooner to make up for that, and four kinds of cell are spared.
-A visit at the target's mix takes a sixth fewer packets. **The goals of 260, and 240 on real processes, are missed.** `cost-mix` itself was not run again.
+A visit at the target's mix takes a sixth fewer packets. **The goals of 260, and 240 on real processes, are missed.** `cost-mix` now takes 310 on seed 1, where it took 369.
 
 ## As merged
 
