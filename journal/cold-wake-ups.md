@@ -69,11 +69,27 @@ Our guess is that a page which one call no longer touches is touched by the next
 
 Optimising by a profile was not tried. It needs a training run in every build.
 
+## Beside 0.4.1, on another machine
+
+0.4.1 and 3b9e31cc took turns, three runs each, on 32 AMD EPYC cores that ran nothing else. The commands were `bench.library`, `relay_bench cells` and `bench.crowd 130000 180000 --seconds 10 --clients 20`.
+**In the last two runs of 3b9e31cc the cores waited 156 and 254 s for the shared host's,** against 8 s at most in the other four. Both of those failed the crowd.
+
+| | 0.4.1 | 3b9e31cc |
+|---|---|---|
+| One stream by SOCKS with no delay, MiB/s | 294, 356, 287 | 354, 353, 350 |
+| 16 MiB at 50 ms | 7.2, 7.1, 7.1 | 7.1, 7.0, 7.0 |
+| Gbit/s over 3,000 circuits | 3.94, 4.62, 4.49 | 3.84, 4.90, 4.01 |
+| Served of 130,000 visits a minute | 100%, 100%, 100% | 100%, 85%, 32% |
+| The host's µs for each | 526, 455, 526 | 468, 691, 899 |
+| Joined in a minute, when offered 180,000 | 107,000, 112,000, 101,000 | 130,000; not run; not run |
+
+So the relay's gain on the Xeon **did not show here**, and the stream at 50 ms was 1 to 2% slower through SOCKS.
+
 ## What stands in the way
 
 | Goal | The limit |
 |---|---|
 | 7 ms for a visit | 124 wake-ups at relays. Their kernel, curves and ciphers alone are 5 ms here, and the two ends' curves 2 more. Only fewer messages help |
 | 180,000 visits a minute, or 333 µs each | Nine agreements at 31 µs and five key pairs at 11 are 335 µs on this processor. At 24,000 a minute the curves and ML-KEM were 41% of a host, the kernel 17%, and nothing else over 2.2% |
-| 6 Gbit/s | Reached here when the machine is calm: runs of the new code gave 4.3 to 7.6. The cipher is 44%, and the kernel about 18% |
+| 6 Gbit/s | Missed on the EPYC. On the Xeon, runs of the new code gave 4.7 to 7.6, by how busy its neighbours were. The cipher is 44%, and the kernel about 18% |
 | 450 MiB/s | The host's thread, of which the cipher is 51% and the kernel 22%. With no code of ours and no copy it would be 1.37 times as fast, or 410 where it is now 300. The rest needs sealing on other threads |
