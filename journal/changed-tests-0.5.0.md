@@ -97,6 +97,7 @@ The same reader read each change to an existing test or checker.
 | Change | Verdict |
 |---|---|
 | The flood tool hedges (466e8cd8) | **Weaker** for whatever reads `balanced` alone, as three assertions and the rig's report do: it was true though a try that a point held had stayed silent, if its hedge was served. The simulation's and the rig's checks still caught that |
+| `test_a_flood_among_stalling_relays…` | New, and **loosened** before it landed: it no longer asks that all are served, or that `replies` holds. So it rests on `balanced` |
 | The test of releases allows the leader's tag | As strict, for the same reason as above |
 | Sessions that share a line | Stricter: an expected failure on one seed must now pass on twelve |
 | A relay's `0.0.0.0` | Follows the new meaning of that address. Another bad one still exits 2 |

@@ -20,6 +20,9 @@ Only 4 of 200 draws showed anything, and each of two of those then repeated on m
 After the first fix, 19 of 303 draws that favoured thin lines still caused a dial or a move. [What is left](bugs/guard/thin-line-that-drops-dials-standby.md) is open.
 [The probes](steering-guards.patch) apply to 9007253c, and also make relays lie when `ALWAYS_LATE` is set.
 
+With all the fixes, at fd19ea6f, none of 8 real clients, 4 hosts or 3 hosts with two loops moved under those loads. One of 4 clients with no such load dialled, on a starved machine.
+Of 403 new draws, none left a guard, and three dialled, on uplinks of 1 Mbit/s or less. Two more had vanguards of 3 Mbit/s that weigh 100: a client left one under its own download (seed 5050), and a host left a point under uploads (5003). Neither was traced.
+
 ## By late signals
 
 Nothing worked. Each simulated run had 191 visits.
