@@ -29,8 +29,10 @@ void Ledger::time_from_point(Outcome outcome, Duration wait) {
 }
 
 bool Ledger::balanced() const {
+  const bool hedge_hid_one =
+      repeats(Outcome::kSilent) + repeats(Outcome::kServed) + repeats(Outcome::kBusy) > 0;
   return sent_ > 0 && sent_ == count(Outcome::kServed) + count(Outcome::kBusy) && surplus_ == 0 &&
-         longest_ <= kLongestWait;
+         longest_ <= kLongestWait && !hedge_hid_one;
 }
 
 Json Ledger::summary() const {
@@ -39,7 +41,6 @@ Json Ledger::summary() const {
   const auto percentile = [&](std::size_t percent) {
     return waits.empty() ? 0 : in_seconds(waits[(waits.size() - 1) * percent / 100]);
   };
-  const auto repeats = [&](Outcome outcome) { return repeats_[static_cast<std::size_t>(outcome)]; };
   return {{"balanced", balanced()},
           {"sent", sent_},
           {"served", count(Outcome::kServed)},

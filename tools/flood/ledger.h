@@ -52,13 +52,16 @@ class Ledger {
   // A try has ended, that long after the point said that it held it.
   void time_from_point(Outcome outcome, Duration wait);
 
-  // Every one was served or told busy, once and within kLongestWait.
+  // Every one was served or told busy, once and within kLongestWait, and no try was silent or late.
   bool balanced() const;
   Json summary() const;
 
  private:
   using Counts = std::array<std::uint64_t, static_cast<std::size_t>(Outcome::kMaxValue) + 1>;
   std::uint64_t count(Outcome outcome) const { return counts_[static_cast<std::size_t>(outcome)]; }
+  std::uint64_t repeats(Outcome outcome) const {
+    return repeats_[static_cast<std::size_t>(outcome)];
+  }
 
   std::uint64_t sent_ = 0;
   std::uint64_t hedges_ = 0;

@@ -142,8 +142,10 @@ def test_a_flood_among_stalling_relays_is_answered_in_time(tmp_path):
     flood = '{ kind = "flood", from = "clients", rate = 84, count = 4 }'
     stalls = '{ kind = "throttle", count = 3, running = 0.03, cycle_ms = 4000 }'
     scenario = one_host("services = 1", 20, f"traffic = [{flood}]\nfaults = [{stalls}]")
-    ledger = simulate(tmp_path, scenario.replace("relays = 24", "relays = 72"))["floods"]["flood"]
-    assert ledger["balanced"] and ledger["served"] > 1000, ledger
+    report = simulate(tmp_path, scenario.replace("relays = 24", "relays = 72"))
+    ledger = report["floods"]["flood"]
+    assert ledger["balanced"] and ledger["served"] == ledger["sent"] > 1000, ledger
+    assert report["promises"]["replies"]["broken"] == 0, ledger
 
 
 def test_a_flood_that_fills_the_relays_fails_no_owed_fetch(tmp_path):
