@@ -17,6 +17,20 @@ namespace {
 // Before a stream that broke is opened anew.
 constexpr Duration kLeastRest = 1s;
 
+// A client that draws its guards asks for a route to each candidate, which takes 20 ms among 3,000
+// relays. These clients have one machine, whose routes do not change, so they share the answers.
+class SharedLoop final : public SystemLoop {
+ public:
+  bool has_route(const Endpoint& to) const override {
+    const auto [known, is_new] = routes_.try_emplace(to);
+    if (is_new) known->second = SystemLoop::has_route(to);
+    return known->second;
+  }
+
+ private:
+  mutable std::map<Endpoint, bool> routes_;
+};
+
 class Crowd {
  public:
   Crowd(SystemLoop& loop, const Arguments& arguments, const NetworkFile& network);
@@ -294,7 +308,7 @@ void Crowd::stall(Traffic& traffic) {
 int run_visits(const Arguments& arguments) {
   const NetworkFile network = load_test_network(arguments);
   raise_open_file_limit();
-  SystemLoop loop;
+  SharedLoop loop;
   Crowd crowd(loop, arguments, network);
   crowd.on_done = [] { print_line("{}"); };
   run_until_stopped(loop);
