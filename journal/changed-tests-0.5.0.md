@@ -101,5 +101,6 @@ The same reader read each change to an existing test or checker.
 | The test of releases allows the leader's tag | As strict, for the same reason as above |
 | Sessions that share a line | Stricter: an expected failure on one seed must now pass on twelve |
 | A relay's `0.0.0.0` | Follows the new meaning of that address. Another bad one still exits 2 |
+| The first two, mended | `balanced` is false again if any try was silent or late, and that test has its first assertions back. It passes |
 | `LoopStall` | Laxer: the sleep is half as long again and has five tries, since waits for a processor no longer count |
 | Seats, late pins, the start page, the browsers' sites | Given more cases, with the same limits |

@@ -23,7 +23,7 @@ It now hedges an overdue try through the product's `Hedger`, on another point, a
 | Excuse tries that no point held | It was tried, and a reader found it weaker |
 | **Follow every try to its end** | Chosen. Each that a point held still has 9.5 s. One that fails, is silent or takes over 10 s counts under `repeated`, which fails a calm run as before |
 
-What is less strict: with faults about, a try that no point acknowledged for 12 s is no longer a violation if its hedge was answered. That is a lost circuit.
+What is less strict: with faults about, a try that no point acknowledged for 12 s is no longer a violation if its hedge was answered. That is a lost circuit. It still makes `balanced` false.
 
 | 200 a second, 4% throttled, 6% cut. Seeds 1 to 4 | Longest wait, s | Neither served nor busy | Told busy |
 |---|---|---|---|

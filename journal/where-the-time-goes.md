@@ -24,3 +24,49 @@ The two slowest workers, with a p99 of 4.7 s, had 33 and 39% taken. In every sli
 - On one machine nearly all of the tail is before the descriptor, in a client's stalled guard. Here it is in every step. So slow relays must leave the draw, since no hedge helps a request on a circuit that is already built.
 - A worker needs half of its cores, so one that loses the other half queues. Over half of that need is packets. So fewer packets shorten the tail too.
 - We guessed that our processes waited for a core, and thought of asking the kernel for shorter turns. A relay does wait 2.5 s for each second that it runs. But that is about 0.1 ms for each packet, or 5 ms of a typical visit's extra 200. We did not try it.
+
+## The tenth again, after each change
+
+Each is one run. The last two are on the same machines, and the first on others.
+
+| Build | Served | p50; p99, s | The slowest 1%: lookup, introduction, meeting, request | Packets a visit | Taken from the median worker |
+|---|---|---|---|---|---|
+| 9007253c | 99.997% | 1.13; 2.74 | 1.05, 1.31, 0.95, 0.96 | 317 | 11% |
+| [466e8cd8](scale/tenth-466e8cd8.json), with [late marks](late-marks.md) | 99.996% | 1.17; 2.40 | 0.94, 0.93, 0.71, 0.85 | 303 | 18% |
+| [And](scale/tenth-fewer-packets.json) [quicker late signals](late-signals.md) and [fewer packets](delayed-acknowledgements.md), before they were merged | 99.998% | 1.15; 2.30 | 0.84, 0.85, 0.56, 0.79 | 269 | 12% |
+
+Every failure in the last two was `overloaded`, at a client whose guard was throttled or cut off.
+
+## The whole
+
+[One run](whole-target-0.5.0.md) at 01474a82: 3,000 relays, 400,000 services, 1.5 million clients and 10,000 visits a second, on 450 workers.
+
+| | The limit | Half | 90% | The last |
+|---|---|---|---|---|
+| **Machines:** when its services had all published, s after time 0 | -45, by the rig's pace | -40 | -40 | -30 |
+| When its clients had all joined | -45, likewise | -30 | -10 | 220 |
+| The p99 of its visits, s | 0.925 | 4.7 | 7.3 | Over 1% failed |
+| | **The limit** | **Typical** | **From 90 to 99%** | **The slowest 1%** |
+| **Served visits,** mean s: lookup | 0.20 | 0.29 | 0.77 | 2.99 |
+| Introduction | 0.20 | 0.31 | 0.80 | 2.72 |
+| Meeting | 0.175 | 0.24 | 0.52 | 1.80 |
+| Request | 0.35 | 0.48 | 0.82 | 1.56 |
+| **In all** | **0.925** | **1.31** | **2.92** | **9.06** |
+| Tried again | | 10% | 48% | 62% |
+| | | **The quickest 90% of workers** | | **The five last** |
+| **Cores' time:** computing in our code | | 18% | | 18 to 20% |
+| Sending and receiving: our system calls | | 7% | | 8 to 10% |
+| The same: tunnels and interrupts | | 29% | | 6 to 15%* |
+| Waiting for the disk | | 0.6% | | 0.4 to 0.7% |
+| The rig | | 1% | | 1% |
+| Waiting for the hypervisor | | 12% | | **40 to 58%** |
+| Waiting for a packet or a timer | | 33% | | 6 to 16% |
+| Our loops' wait for a core, for each second on one | | 2.0 s | | 3.8 to 5.3 s |
+
+\* That row is what the others leave, so it is too low wherever stolen time is also charged to a process.
+
+**The typical visit is within twice the limit, and the p99 is seven times it.** 71% of the typical one is the links' delay.
+**The last machines were last because they were slower:** the hypervisor took half of their time, and they sent fewer packets than the rest. Nine failed over 1% of their visits, and the column has five of those.
+
+**What stands in the way.** Machines are busy, so each needs less to do. Two thirds of their work is carrying packets, 302 for a visit, of which about 200 carry data.
+A visit whose client or host is on a full machine cannot go around it. Nor may a guard be marked for a queue, since a visitor could then [have it named](late-marks.md#pinnable-relays). Together those were two thirds of the visits over 2 s.
