@@ -85,6 +85,18 @@ Optimising by a profile was not tried. It needs a training run in every build.
 
 So the relay's gain on the Xeon **did not show here**, and the stream at 50 ms was 1 to 2% slower through SOCKS.
 
+The same again with 39d3e624, four runs each:
+
+| | 0.4.1 | 39d3e624 |
+|---|---|---|
+| One stream by SOCKS with no delay, MiB/s | 282, 318, 317, 312 | 326, 296, 336, 288 |
+| At 50 ms | 6.89, 6.77, 7.02, 7.16 | 6.94, 7.05, 7.10, 6.94 |
+| Gbit/s over 3,000 circuits | 5.02, 4.25, 4.63, 4.42 | 4.34, 3.13, 4.79, 5.09 |
+| The host's µs for each of 130,000 visits a minute | 451, 531, 449, 468 | 538, 528, 575, 462 |
+| Served of 180,000 | 93%, 83%, 98%, 95% | 90%, 78%, 95%, 99.9% |
+
+A stream is as quick as it was. **The host's median is 16% worse** at 130,000, though the runs overlap.
+
 ## What stands in the way
 
 | Goal | The limit |
