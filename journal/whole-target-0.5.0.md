@@ -30,7 +30,7 @@ A worker is *full* here in a slice in which its cores were over 85% in use or ta
 
 We do not record a visit's other relays. With 9% of the machines full, most visits cross one. A slice's p50 follows the mean share taken, with a correlation of 0.79.
 
-- **Three crowds had not joined in time,** and failed three quarters of their visits as `overloaded` for up to 180 s. A join cost 26 ms, and a profile with 3,000 relays put 76% of it in asking the kernel for a route to every possible guard. That is nothing to one client, but a crowd has 3,333. A crowd's clients now share those answers. Without their visits of that time, 99.84% were served, which still misses.
+- **Three crowds had not joined in time,** and failed three quarters of their visits as `overloaded` for up to 180 s. A join cost 26 ms, and a profile with 3,000 relays put 76% of it in asking the kernel for a route to every possible guard. That is nothing to one client, but a crowd has 3,333. A crowd's clients now share those answers, which took a join there from 15 ms to 4, in one run each. Without their visits of that time, 99.84% were served, which still misses.
 - **One host's visitors were told `busy` 303 times in the first 50 s,** in both colours, though its machine and its guards were well. That is a false error. It ended about when the first marks settled. In the simulation, throttled vanguards alone do not do it, but [two throttled and two slow ones do](bugs/intro/slow-vanguards-called-busy.md). We do not record vanguards, so we cannot tell whether this host had those. Another host, on a full machine, had 578.
 - **Two visits and two chats were reset.** They are not traced.
 - **The cut** added about as much as a burst of stolen time did: slices at 0, 100 and 150 s had a p99 of 10 to 12 s too.
