@@ -56,6 +56,7 @@ struct Part {
 
 Part message_part();
 Part extension_part();
+Part frame_part();
 std::vector<Part> parser_parts();
 std::vector<Part> proxy_parts();
 std::vector<Part> session_parts();

@@ -1,4 +1,5 @@
-// Padded and stored values, fragments, addresses, names, and the files that operators write.
+// Padded and stored values, extensions, fragments, addresses, names, and the files that operators
+// write.
 #include <fstream>
 
 #include "authority/agreement.h"
@@ -12,6 +13,9 @@
 #include "roster/network_clock.h"
 #include "wire/fork.h"
 #include "wire/fragments.h"
+#include "wire/late_marks.h"
+#include "wire/revocations.h"
+#include "wire/seen_at.h"
 #include "wire/session.h"
 #include "wire/stored.h"
 
@@ -41,7 +45,8 @@ struct Codecs {
 
 using Values = Codecs<wire::ForkRequest, wire::Hello, wire::Greeting, wire::Refusal, wire::Knock,
                       wire::KnockAnswer, DescriptorContents, Delegation, Pins, VoteRecord,
-                      NetworkClock::Memory>;
+                      NetworkClock::Memory, wire::RunningLate, wire::LateMarkChanges, wire::SeenAt,
+                      wire::ReplacedRun>;
 
 void fragments(Input input) {
   const std::size_t size = wire::kFragmentHeader + 1 + input.byte() % 16;

@@ -292,6 +292,18 @@ Script with_late_hop(Script trunk, bool in_stock) {
   return trunk.bytes({kTimer, 0, kTimer, 0, kTimer, 0, kPlain, 2}).piece(some);
 }
 
+// Three errands in one message. The second is the first one's reserve, and the third leads.
+Script with_errands(Script middle) {
+  wire::Extend errand{true, 0, {}, {.position = 3}};
+  Bytes message = wire::encode(errand);
+  errand.tag = 1;
+  append(message, wire::encode(errand));
+  errand.tag = 2;
+  errand.extensions.set(wire::Leads{});
+  append(message, wire::encode(errand));
+  return middle.bytes({kSay, 0}).piece(message).bytes({kTimer, 0, kPlain, 1}).piece(Bytes(3));
+}
+
 Script create(Script script, std::uint8_t position, wire::HopRole role) {
   wire::HopRequest request{position, std::move(role)};
   request.extensions.set(wire::TellIfLate{});
@@ -368,6 +380,7 @@ std::vector<Script> seeds() {
   seat.bytes({kSay, 0}).message<wire::FromHost>(wire::Serving{0});
   all.push_back(create(seat, 3, intro(ride)));
 
+  all.push_back(with_errands(create(start, 2, wire::Forward{})));
   Script middle = create(start, 2, wire::Forward{});
   middle.bytes({kSay, 0}).message(wire::Extend{true, 0, {}, {.position = 3}, true});
   middle.bytes({kPlain, 1}).piece(Bytes(wire::kShortReply + 1)).bytes({kContent, 0}).piece(some);
@@ -377,6 +390,6 @@ std::vector<Script> seeds() {
 
 }  // namespace
 
-std::vector<Part> relay_parts() { return {{cells, seeds}}; }
+std::vector<Part> relay_parts() { return {{cells, seeds}, frame_part()}; }
 
 }  // namespace lh::fuzz

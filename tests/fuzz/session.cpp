@@ -100,7 +100,8 @@ std::vector<Script> record_seeds() {
            frame::Data{{}, 9}, frame::Credit{{}, 9999}, frame::Fin{}, frame::Reset{}, frame::Ping{},
            frame::Fin{{}, true}, frame::Receipt{}, frame::Question{}, frame::Drain{},
            frame::Ask{80}, frame::Promise{true}, frame::Refused{},
-           frame::WayBack{{wire::ListedPoint{}}}}) {
+           frame::WayBack{{wire::ListedPoint{}}}, wire::UnknownKind{wire::kPurgeKind, {}},
+           wire::UnknownKind{wire::KeyChallenge::kKind, wire::encode(wire::KeyChallenge{})}}) {
     seeds.push_back(Script().bytes({0, kOpen, kRecord}).message<wire::Frame>(frame::Opened{}));
     seeds.push_back(Script().bytes({1, kRecord}).message<wire::Frame>(frame::Open{{}, 80}));
     for (Script& seed : std::span(seeds).last(2)) {
