@@ -2,7 +2,7 @@
 
 **The question.** A tenth now serves 99.998% with a p99 of 2.3 s. Does that hold at full size, where a relay has ten times the neighbours, an authority judges 3,000 relays, and a cut takes 14 machines?
 
-**It does not.** `whole-target:slow` ran once, at 01474a82, on 459 virtual machines 50 ms apart, with BBR. Traffic crossed tunnels in user space, and processors differ. It took 450 core-hours. Here are [the report](scale/whole-01474a82.json), [its slices](scale/whole-01474a82.csv) and [where its time went](where-the-time-goes.md#the-whole).
+**It does not.** What is now `whole-target:slow-450` ran once, at 01474a82, on 459 virtual machines 50 ms apart, with BBR. Traffic crossed tunnels in user space, and processors differ. It took 450 core-hours. Here are [the report](scale/whole-01474a82.json), [its slices](scale/whole-01474a82.csv) and [where its time went](where-the-time-goes.md#the-whole).
 
 | | 0.4.1: 600 workers, none throttled | Now: 450, with 60 relays throttled | Must |
 |---|---|---|---|
@@ -48,3 +48,8 @@ Clients' CPU rose by half as the first late marks settled, and stayed there. Eac
 Relays were also still dialling each other: workers opened 2,000 to 4,000 connections a second outside the cut, tunnels' included.
 
 **So 450 such workers do not carry it.** We had taken the tenth's 2.3 s as near enough, and that was wrong. To use 47% of their cores, as in the tenth, takes about 530. To have room for what the hypervisor takes needs more, so the next run should have 600.
+
+# The second run, on 600 workers
+
+**The question.** With as many workers as 0.4.1 had, crowds that join in time and clients that do less at each roster entry, does the release meet the four Musts among slow relays? If not, which misses are the machines', and which are ours?
+No smaller cluster can say: the tenth met what the whole then missed. A tenth runs first, to check the programs and scripts.
