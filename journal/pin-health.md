@@ -155,3 +155,7 @@ The allowance for long links came after all the figures above. With it, seed 7 o
 
 The mechanism grew from 1,155 lines to 1,685, and by 200 more for the leaks. `StallCheck` is gone, with two timers: `PinLoad` says what own load explains, and `PinHealth` alone holds who is silent.
 `GuardWatch`, `VanguardWatch` and one heartbeat in `Origin` stay, to send the probes.
+
+## Smaller choices
+
+One of the first two guards that answers after the other has taken over for its silence is passed over, as a late one is. A slow guard answers as soon as it has been left, so that answer proves nothing.

@@ -40,3 +40,7 @@ the gain is not all from the two fixes above.
 |---|---|---|
 | `baseline` | 9.9, 10.6, 10.7, not run | 1 |
 | `76e5885` | 3.4, 4.4, 4.8, 4.6 | 0 |
+
+## Smaller choices
+
+A relay that closes a link with circuits dials that peer again, within its probe budget and 20 times at most, so that both ends know that the link has gone.
