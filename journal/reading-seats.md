@@ -145,3 +145,7 @@ A liar can still fill a seat up to its limit with no toll, if the seat's catchin
 
 It was the test's own fault. The simulated authority put a relay's restart in one entry with a replacement, which the schedule refused as too much damage, again and again.
 It had already routed the relay's messages to that process, a copy that was then killed. The live original was never asked. Restarts now get their own entry.
+
+## Smaller choices
+
+A directory that has committed nothing for half the removal delay saves its records again, so that its beats tell of a full disk before it is given a seat.
