@@ -89,3 +89,7 @@ for the end from 16.039 to 16.055. That is the Receipt's 14 bytes, which spill i
 ## What it does not cure
 
 [A slow reader behind an ended server](bugs/sandbox/publish-cuts-steady-reader.md), and [a forward's closed caller](bugs/door/forward-drops-owner-unless-root.md).
+
+## Smaller choices
+
+`run` asks for a receipt before it passes on the alert that closes TLS, and keeps the alert back until the answer, since a server need not read it.

@@ -44,3 +44,7 @@ instances anyway, and a draining process is one. The test of it passed with the 
 The successor is forked twice. As the old process's child, its death during the drain would be hidden from systemd.
 
 **Not shown.** No test runs under systemd itself. The tests play its part on the notification socket, and compare the system calls with the unit's filter.
+
+## Smaller choices
+
+The process that `restart` starts is in the old one's cgroup and sandbox but is not its child, so that a service manager sees it end.

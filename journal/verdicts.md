@@ -140,3 +140,7 @@ On a small network a lease ends at 10 s, and `timeout` at 8 s would have taken t
 - A host that is away from all its points for 8 to 20 s now fails visits that it served late.
 - [Probes](bugs/intro/frozen-third-hops.md) add about 1% to the target's packets, by our estimate.
 - A visitor is told when a host returns, and can infer when its circuit broke. Polling showed both before. A long lease shows that the host had been late, as `crowded` does.
+
+## Smaller choices
+
+A visit with no evidence goes on for 30 s, and not 8, since nearly all such visits are served in the end.
