@@ -144,6 +144,8 @@ and what went wrong. Today's figures are under `docs/`.
 | [relay-address](relay-address.md) | How a relay at home learns its address from the authorities |
 | [sleep](sleep.md) | Stopping a node's clock, and a host with no pulse |
 | [idle](idle.md) | The floors of an unused node's traffic and wake-ups, and the designs that came near them |
+| [manual](manual.md) | What the manual keeps, and where the rest went |
+| [corner-cases](corner-cases.md) | What the commands do in cases that the manual leaves out |
 
 ## Checks
 
