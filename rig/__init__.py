@@ -1,4 +1,4 @@
-"""Runs a scenario on real processes, on one machine or many, into one event log: docs/rig.md."""
+"""Runs a scenario on real processes, on one machine or many, into one event log: README.md."""
 
 import os
 from pathlib import Path

@@ -1,4 +1,4 @@
-"""Runs a scenario on real processes, and reports on its event log. See docs/rig.md."""
+"""Runs a scenario on real processes, and reports on its event log. See rig/README.md."""
 
 import argparse
 import asyncio
@@ -114,7 +114,7 @@ def _read(options: argparse.Namespace, addresses: list[str] = []) -> tuple[Table
 def _require(folder: Path, *programs: str) -> None:
     for program in programs:
         if not (folder / program).exists():
-            raise Refused(f"{folder / program} is missing: docs/rig.md says what to build")
+            raise Refused(f"{folder / program} is missing: rig/README.md says what to build")
 
 
 def _copy(programs: Path) -> Path:

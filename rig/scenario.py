@@ -1,4 +1,4 @@
-"""A scenario file as typed values. docs/scenarios.md has the keys, and docs/rig.md our own."""
+"""A scenario file as typed values. scenarios/README.md has the keys."""
 
 import dataclasses
 import math

@@ -1,4 +1,4 @@
-"""Makes the report of docs/scenarios.md from an event log, and from nothing else."""
+"""Makes the report of scenarios/README.md from an event log, and from nothing else."""
 
 import json
 import math

@@ -5,7 +5,7 @@
 
 namespace lh::sim {
 
-// Of a run that has ended, as docs/scenarios.md describes it.
+// Of a run that has ended, as scenarios/README.md describes it.
 Json report(const Cast& cast);
 
 }  // namespace lh::sim

@@ -5,7 +5,7 @@
 #include "keys/config.h"
 #include "machine/machine.h"
 
-// docs/scenarios.md describes these. Times count from when the traffic is in full.
+// scenarios/README.md describes these. Times count from when the traffic is in full.
 namespace lh::sim {
 
 // The place of a group in the scenario. Nothing is all of them.

@@ -3,7 +3,7 @@
 #include "base/time.h"
 
 // What work takes on a core of speed 1. Time must be charged and not measured, or a seed would not
-// repeat. docs/simulation.md says where these come from.
+// repeat. tools/simulate/README.md says where these come from.
 namespace lh::sim::cost {
 
 // A thread that slept comes back to cold caches.
