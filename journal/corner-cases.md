@@ -87,3 +87,34 @@ An answer is no receipt. These are all of `run`'s doubts:
 - In `network status --json`, a relay has `id`, `addresses`, `up`, `version`, `capabilities`, `class`, `colour`, `family`, `roles`, and in kB/s `weight`, `declared` and `measured`. A ring has `period`, `seed`, `members` and `removed`.
   `capabilities` gives shares of the weight. There are also `epoch`, `head`, `quorum`, `admits`, `barred`, `approved`, `cut_off`, and at an authority `capacity`, `load` and `relays_measured`.
 - `testnet status --json` lists `nodes`, each with `name`, `role`, `id`, `pid`, `up`, `listen`, `state` and `log`. A period is at least a minute. Authorities make no test visits with `LANTERNHOUSE_MEASURE=0`.
+
+## Names
+
+- Subdomains may also have underscores and any hyphens. One word cannot be both a name and a label.
+- If the disk refuses a change, the command fails, and the change holds while the client keeps trying to store it. Interrupting `name follow` before the list has come calls it off.
+- With `--json`, `name add` gives `name` and `address`; `follow` gives `label`, `address`, `serial` and `count`; `remove` and `unfollow` give `removed` and `unfollowed`; `refresh` gives `lists`; and `list` gives `names` and `lists`, each with `trouble` if its last fetch failed.
+- Inside `run`, if the client cannot tell whether it knows a name, the lookup fails as temporary: at once if it sleeps, and otherwise after 20 s.
+- A list's names give `timeout` while the client cannot reach the network for its first fetch. An outage or a sleep begins that fetch again. `name sign` notes its serial in `DIR/SERVICE.serial`.
+- A window of `browse` opens the other names of its list by their addresses, since a browser would let them share cookies.
+
+## Health checks, loops and units
+
+- The probe has the service's address as `Host`, and comes after the port's PROXY and CLIENT lines. `/healthz` is 200 on a standby that is ready.
+- A backend counts as serving if its program reads or sends for any port, service or loop that leads to its address. What its kernel acknowledges does not count.
+- New streams wait after one bad answer, or 3 s without one. Idle connections are closed after a second bad answer, or those 3 s.
+- Without `--health`, a backend whose workers all compute is unwell after 60 s, as is one on another machine whose backlog is full.
+- A private host's first request after a quiet minute takes 8 link round trips longer.
+- Further loops take up a service once it is reachable, and finish its streams when a reload unshares it. They never give way to each other. `status` adds up their counts, and health is that of the first.
+- `systemd-analyze security` rates each daemon's unit under 2, and `lanternhouse-run@` under 6. `systemctl stop` waits for the host's `drain`, however long, and for any replaced process.
+- Keys that a command makes for root in a daemon's folder are given to the daemon's user.
+
+## `share`, `receive` and bridges
+
+- Under a file's plain name, `curl -C -`, `wget -c`, `aria2c -c` and lftp's `get -c` get 412, as does any unknown program that asks for the rest or the last part. They say only how much they hold, so with other servers they join an older copy's part to the new file, and exit 0.
+  `aria2c -c` over a copy of the full size checks it, so its first request waits while `share` reads the file twice, and it gets one connection. The version's ETag serves as its link does.
+- On a file system other than ext4, XFS and Btrfs, a write through `mmap` may leave no time stamp, so each refresh makes `share` read again what it has sent.
+- `receive` answers 400 to a part of a file, 411 with no length, 415 to a coded upload, a nested form or a message that is not UTF-8, 413 to a message over 1 MB, 501 to another method than `PUT` or `POST`, and 500 if it cannot write.
+  A message's lines end in LF. Where the disk reports no size, free memory counts instead. On exFAT through FUSE, a crash may leave an empty file under an upload's name.
+- Both commands take 128 visitors, and 128 connections beyond each one's first. A visitor who has yet to ask for anything gives up its place. A session with as many connections as are still free waits its turn, and gets 503 after 5 s.
+- A bridge's last line is in `keys/line`. A backup from 0.4.0 has none. A file that the transport program removes is kept in `keys/transport-removed/`.
+- After a seizure with only one host left, stopping it and restoring `NAME.clients` and `NAME.revoked` from before undoes the thief's revocations too.

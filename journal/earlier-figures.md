@@ -294,3 +294,36 @@ No visit failed, and all 60 downloads of 4 MiB finished inside the limit of 60 s
 A download goes no faster than its share of the slowest of seven relays. With only four fast relays,
 and ten pinned by each node, nearly every path has several slow ones. Visits are hardly held up,
 because quiet circuits go first.
+
+## Several hosts
+
+    python3 -m bench.hosts
+
+Real processes on one machine: 24 relays behind proxies that give each link a round trip of 50 ms, and one client. Each visit fetches 5 kB of its own, and every byte is checked, as is that no request
+reached two backends. A *new* visitor has new SOCKS credentials, and so no descriptor or session. Times are to the last byte, and a visit with no fault takes 1.0 s.
+Each cell has three runs, on six cores of an Intel Xeon that other work kept fully busy.
+
+| Case | Figure | Runs | Goal |
+|---|---|---|---|
+| `stop`: SIGTERM and a new start, 20 times, with a standby | Visits that failed, of about 1,500 | 0, 0, 0 | 0 |
+| | The slowest new visit, s | 1.67, 1.75, 2.71 | 3 |
+| | The slowest returning one, s | 2.33, 2.48, 2.94 | 3 |
+| `replace`: a lone host, 20 times | Visits that failed, of about 1,180 | 0, 0, 0 | 0 |
+| | The slowest, s | 2.13, 2.39, 2.29 | |
+| `dies`: the backend stops, the worst of 3 | Until the standby's first whole answer, s | 3.2, 3.5, 3.4 | 5 |
+| `hangs`: with `--health`, the worst of 3 | Until the host is unhealthy, s | 5.8, 6.0, 7.0 | 10 |
+| | Until the standby's first whole answer, s | 7.2, 7.4, 8.0 | 10 |
+| `share`: two hosts, 416 new visitors | The larger share | 54%, 54%, 52% | 65% |
+| `kill`, `freeze`, `cut`: one of three hosts, with 15 new visitors a second | Visits that failed, of the 300 that began in the next 20 s | 0 in all nine | 0 |
+| | p99 if it is killed, s | 1.58, 1.44, 1.42 | 3 |
+| | If it is frozen | 1.82, **3.18**, 1.79 | 3 |
+| | If its links fall silent | 2.61, 1.93, 2.82 | 3 |
+| `capacity`: each host held to 2% of a core | The most that one serves, visits a second | 14.6, 12.7, 14.1 | |
+| | Eight, offered eight times that, as a share of it | **0.81**, 0.99, 0.86 | 0.85 |
+| | Eight, offered twice as much, as a share of what they served before | 1.17, 1.13, 1.06 | 0.9 |
+| | Of those not served then, the share that was told `busy` | **59%, 65%, 56%** | All |
+
+Visits that begin in the first 1.5 s after a backend dies are refused, and those that reach a hung one wait for it. When a host is lost, 1 to 3 of the 15 visits under way had already reached it, and were reset.
+
+`capacity` has eight clients and no delay, and stops each host with SIGSTOP whenever it has had its share. Each load lasts 20 s, of which the last 15 count. Those that were not told `busy` got SOCKS reply `01`,
+since the clients were short of CPU too. In further runs (`journal/choosing-instances.md`), every visit that got past its own client was served or told `busy`. One of those, with `--share 0.01`, gave 0.91 and **0.86** for the two ratios.
