@@ -10,6 +10,7 @@ import time
 import pytest
 from harness import PATIENCE, eventually, read_all, run
 from harness.enclosed import Talk, as_user, client_of, inside, needs_root, open_folder, python
+from harness.guides import Guide
 from harness.known import known_issue, promised
 from harness.machines import Internet
 
@@ -127,6 +128,20 @@ def test_roots_forward_serves_the_clients_own_user(lab, network):
     _, port = forward(lab, client, f"{address}:80")
     got = subprocess.check_output(python(OUTCOME, "127.0.0.1", port, OWNER, ANN, 0), text=True)
     assert got.split() == ["secret", "reset", "secret"]
+
+
+@needs_root
+def test_the_servers_guides_forward_serves_the_user_that_it_names(lab, network):
+    host = lab.host(network, {5432: lab.backend(lambda s: s.sendall(b"secret"))}, "--private")
+    folder, port = lab.folder("guide"), lab.port()
+    guide = Guide("servers.md", folder, {"15432": port, "PEER": host.address, "postgres": ANN})
+    (folder / "client.toml").write_text(guide.take("Other servers"))
+    client = lab.client(network, "--config", folder / "client.toml")
+    key = run("client", "key", "--state", client.state, host.address).stdout
+    run("service", "allow", "--state", host.state, "default", "replica", key.split()[-1])
+    eventually(lambda: "error" not in client.ask("check", host.address), "the private service")
+    got = subprocess.check_output(python(OUTCOME, "127.0.0.1", port, ANN, BOB), text=True)
+    assert got.split() == ["secret", "reset"]
 
 
 @needs_root

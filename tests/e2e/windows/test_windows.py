@@ -12,6 +12,7 @@ import zipfile
 import pytest
 from harness import Lab, SocksError, echo, eventually, read_all, read_exactly, run
 from harness.drops import start
+from harness.guides import Guide
 from harness.machines import Machine
 from harness.program import ROOT
 from harness.servers import running
@@ -51,8 +52,15 @@ def cut_short(stream):
     reset(stream)
 
 
+def from_the_guide(wine, address=""):
+    """The arguments of each command of docs/guides/windows.md."""
+    block = Guide("windows.md", wine.prefix, {"ADDRESS": address}).take("")
+    return [line.removeprefix("lanternhouse ").split() for line in block.splitlines()]
+
+
 def test_the_selftest_fails_only_in_what_wine_lacks(wine):
-    lines = wine.run("selftest", status=1).splitlines()
+    selftest, _ = from_the_guide(wine)
+    lines = wine.run(*selftest, status=1).splitlines()
     assert len(lines) == 8 and [line for line in lines if not line.startswith("ok ")] == [
         "FAILED  bytes on their way do not count as delivered: "
         "Windows does not say what is on its way"
@@ -215,7 +223,8 @@ def test_browse_warns_and_leaves_no_profile(wine, lab, network, name, vendor, se
     folder = lab.folder("Program Files ё")
     shutil.copy(BUILT / "lanternhouse.dll", folder)
     browser = shutil.copy(STAND_IN, folder / f"{name}.exe")
-    words = ["browse", f"{address}/a%20b", "--browser", dos(browser)]
+    _, browse = from_the_guide(wine, f"{address}/a%20b")
+    words = [*browse, "--browser", dos(browser)]
     words += ["--network", dos(network.file), "--state", dos(folder / "state")]
     assert "not confined" in wine.run(*words, NOTE=dos(folder / "note"))
     note = (folder / "note").read_text()
