@@ -11,6 +11,7 @@
 #include "base/disk.h"
 #include "base/error.h"
 #include "base/log.h"
+#include "base/polling.h"
 #include "crypto/text.h"
 #include "system/this_process.h"
 
@@ -20,7 +21,6 @@ namespace {
 constexpr std::string_view kPrefix = "TOR_PT_";
 constexpr Duration kLongestStart = 30s;
 constexpr std::string_view kTooSlow = "did not get ready in time";
-constexpr Duration kWatchEvery = 1s;
 constexpr std::size_t kLongestLine = 16 << 10;
 
 // From "ARGS:a=1,b=2", where a backslash protects the next character.
@@ -71,8 +71,11 @@ Transport::~Transport() {
 }
 
 void Transport::stop() {
-  constexpr Duration kPause = 10ms;
-  while (process_ && !process_->wind_down(kPause)) std::this_thread::sleep_for(kPause);
+  for (PollPauses pauses; process_;) {
+    const Duration pause = pauses.next();
+    if (process_->wind_down(pause)) return;
+    std::this_thread::sleep_for(pause);
+  }
 }
 
 void Transport::start() {
@@ -114,6 +117,7 @@ void Transport::watch() {
       log::warning("{}; starting it again", trouble().value());
     }
   }
+  on_watched();
 }
 
 void Transport::save_state() {

@@ -16,6 +16,8 @@ class WorkingCopy;
 // server. It ends with this object or with this process, and is started again if it dies.
 class Transport {
  public:
+  static constexpr Duration kWatchEvery = 1s;
+
   struct Method {
     // As the program spells it.
     std::string name;
@@ -50,6 +52,8 @@ class Transport {
   const Method* method(const std::string& name) const;
   // Why it is down.
   std::optional<std::string> trouble() const;
+  // It has looked at the program, as it does every kWatchEvery.
+  Callback<> on_watched;
 
  private:
   enum class Stage : std::uint8_t { kStarting, kReady, kFailed };

@@ -3,19 +3,18 @@
 namespace lh {
 namespace {
 
-constexpr Duration kTick = 1s;
-constexpr int kProbeGap = 10s / kTick;
-constexpr int kFrozenAfter = 5s / kTick;
+constexpr int kProbeGap = 10s / Transport::kWatchEvery;
+constexpr int kFrozenAfter = 5s / Transport::kWatchEvery;
 
 }  // namespace
 
-TransportProbe::TransportProbe(Loop& loop, const Transport& transport, std::string method)
+TransportProbe::TransportProbe(Loop& loop, Transport& transport, std::string method)
     : loop_(loop), transport_(transport), method_(std::move(method)) {
-  tick();
+  transport.on_watched = lifetime_.guard([this] { look(); });
+  look();
 }
 
-void TransportProbe::tick() {
-  tick_.start(kTick, [this] { tick(); });
+void TransportProbe::look() {
   ++since_dial_;
   const Transport::Method* offered = transport_.method(method_);
   if (socket_ && (offered == nullptr || was_taken())) socket_.reset();

@@ -9,12 +9,12 @@ namespace lh {
 // it is frozen. It dials, ends its side at once, and waits for the program to read that end.
 class TransportProbe {
  public:
-  TransportProbe(Loop& loop, const Transport& transport, std::string method);
+  TransportProbe(Loop& loop, Transport& transport, std::string method);
 
   std::optional<std::string> trouble() const;
 
  private:
-  void tick();
+  void look();
   bool was_taken();
 
   Loop& loop_;
@@ -22,9 +22,9 @@ class TransportProbe {
   const std::string method_;
   std::unique_ptr<Socket> socket_;
   bool connected_ = false;
-  // Ticks and not time, so that a bridge that was frozen does not blame its transport.
+  // Looks and not time, so that a bridge that was frozen does not blame its transport.
   int since_dial_ = 0;
-  Timer tick_{loop_};
+  Lifetime lifetime_;
 };
 
 }  // namespace lh

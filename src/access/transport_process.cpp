@@ -18,7 +18,6 @@ namespace lh {
 namespace {
 
 constexpr Duration kSignalAfter = 1s;
-constexpr Duration kKillAfter = 4s;
 constexpr std::size_t kMostRead = 16 << 10;
 
 [[noreturn]] void refuse(int code) {

@@ -29,6 +29,8 @@ class TransportProcess {
   [[nodiscard]] bool wind_down(Duration pause);
 
  private:
+  static constexpr Duration kKillAfter = 4s;
+
   struct State;
   std::unique_ptr<State> state_;
 };

@@ -50,7 +50,7 @@ class StreamGate::Guarded final : public FilterPipe {
   void wait(Direction& direction, Task task) {
     direction.task = std::move(task);
     if (gate_.waiting_.empty())
-      gate_.limit_.start(kLongestWait, [&gate = gate_] { gate.on_stuck(); });
+      gate_.limit_.start(session::kPastResuming, [&gate = gate_] { gate.on_stuck(); });
     gate_.waiting_[number_] = this;
   }
 

@@ -3,15 +3,13 @@
 #include <map>
 
 #include "session/pipe.h"
+#include "session/watchdog.h"
 
 namespace lh {
 
 // Stands between a service's streams and their backends. No byte passes while it is shut.
 class StreamGate {
  public:
-  // Longer than a session tries to resume.
-  static constexpr Duration kLongestWait = 60s;
-
   // `is_open` is asked at each read and write.
   StreamGate(Scheduler& scheduler, std::function<bool()> is_open)
       : scheduler_(scheduler), is_open_(std::move(is_open)), limit_(scheduler) {}
@@ -21,7 +19,7 @@ class StreamGate {
   // It may have opened.
   void review();
 
-  // Streams have waited for kLongestWait.
+  // Streams have waited for kPastResuming.
   Callback<> on_stuck;
 
  private:

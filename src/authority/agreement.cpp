@@ -23,9 +23,8 @@ Agreement::Agreement(Scheduler& scheduler, Host& host, const NodeKey& key, Seat 
       seat_(std::move(seat)),
       own_{.height = seat_.height},
       rounds_(seat_.authorities.size()),
-      propose_timer_(scheduler),
-      prevote_timer_(scheduler),
-      precommit_timer_(scheduler) {
+      vote_timer_(scheduler),
+      round_timer_(scheduler) {
   if (!record || record->height != seat_.height) return;
   own_ = *record;
   if (const auto backed = std::exchange(own_.backed, std::nullopt)) learn(*backed);
@@ -33,7 +32,7 @@ Agreement::Agreement(Scheduler& scheduler, Host& host, const NodeKey& key, Seat 
     if (const auto& vote = own_.votes[phase]) logs_[round()].votes[phase][seat_.self] = *vote;
   }
   begun_ = true;
-  propose_timer_.start(0s, [this] { advance(); });
+  vote_timer_.start(0s, [this] { advance(); });
 }
 
 void Agreement::begin() {
@@ -199,7 +198,8 @@ void Agreement::enter(Round number) {
   own_.votes = {};
   proposal_.reset();
   std::erase_if(logs_, [&](const auto& log) { return log.first + kWindow < number; });
-  for (Timer* timer : {&propose_timer_, &prevote_timer_, &precommit_timer_}) timer->stop();
+  vote_timer_.stop();
+  round_timer_.stop();
   // An authority that lost its disk relies on the rounds that the others report.
   if (number == 0) return host_.entered_round();
   store(own_, [this](bool /*stored*/) { host_.entered_round(); });
@@ -259,6 +259,7 @@ void Agreement::cast(Phase phase, const std::optional<Digest>& entry) {
 void Agreement::send(const wire::Vote& vote) {
   const auto index = static_cast<std::size_t>(vote.ballot.phase);
   own_.votes[index] = logs_[round()].votes[index][seat_.self] = vote;
+  vote_timer_.stop();
   host_.broadcast(vote);
 }
 
@@ -272,20 +273,20 @@ void Agreement::store(const VoteRecord& record, const Stored& then) {
 }
 
 void Agreement::start_timers() {
-  const auto give_up = [this](Timer& timer, Duration first, Phase phase) {
-    if (timer.running() || voted(phase)) return;
-    timer.start(timeout(first, round()), [this, phase] {
+  const auto give_up = [this](Duration first, Phase phase) {
+    if (vote_timer_.running() || voted(phase)) return;
+    vote_timer_.start(timeout(first, round()), [this, phase] {
       if (decided_ || storing_ || voted(phase)) return;
       cast(phase, std::nullopt);
       advance();
     });
   };
-  give_up(propose_timer_, 700ms, Phase::kPrevote);
+  give_up(700ms, Phase::kPrevote);
   if (voted(Phase::kPrevote) && quorum_has_voted(Phase::kPrevote)) {
-    give_up(prevote_timer_, 300ms, Phase::kPrecommit);
+    give_up(300ms, Phase::kPrecommit);
   }
-  if (precommit_timer_.running() || !quorum_has_voted(Phase::kPrecommit)) return;
-  precommit_timer_.start(timeout(300ms, round()), [this] {
+  if (round_timer_.running() || !quorum_has_voted(Phase::kPrecommit)) return;
+  round_timer_.start(timeout(300ms, round()), [this] {
     if (decided_ || storing_) return;
     enter(round() + 1);
     advance();

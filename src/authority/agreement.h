@@ -133,9 +133,10 @@ class Agreement {
   bool decided_ = false;
   // Meanwhile it listens, but casts no vote and enters no round.
   bool storing_ = false;
-  Timer propose_timer_;
-  Timer prevote_timer_;
-  Timer precommit_timer_;
+  // At its end, this authority votes against in the phase that it is in.
+  Timer vote_timer_;
+  // At its end, the next round begins.
+  Timer round_timer_;
   Lifetime lifetime_;
 };
 

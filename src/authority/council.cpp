@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "authority/decide.h"
+#include "base/disk.h"
 #include "feed/enrolment.h"
 #include "wire/codec.h"
 
@@ -27,7 +28,6 @@ constexpr Duration kRepeatIdle = 3s;
 // After a restart: time for relays to check in, and show a newer roster than the disk has.
 constexpr Duration kSilence = 3s;
 constexpr Duration kOutOfTouch = 8s;
-constexpr Duration kHungDisk = 30s;
 
 }  // namespace
 
@@ -65,7 +65,7 @@ std::optional<std::string> Council::abstention() const {
            "has gone on without it";
   }
   if (store_failed_) return "not voting: its disk refuses";
-  if (storing_since_ && scheduler_.now() > *storing_since_ + kHungDisk)
+  if (storing_since_ && scheduler_.now() > *storing_since_ + kDiskHungAfter)
     return "not voting: its disk does not keep up";
   if (!untimely_) return std::nullopt;
   return fmt::format(

@@ -126,7 +126,7 @@ void TestDownload::consume(std::size_t size) {
     window_ += std::min(in_seconds(least_delay_ + kQueue) / in_seconds(delay_) - 1, 1.0);
   }
   window_ = std::clamp(window_, 1.0, most);
-  if (on_room_) room_.start(0s, std::exchange(on_room_, nullptr));
+  if (on_room_) context_.loop.defer(std::exchange(on_room_, nullptr));
 }
 
 }  // namespace lh

@@ -63,7 +63,6 @@ class TestDownload {
   Duration least_delay_ = Duration::max();
   bool failed_ = false;
   Task on_room_;
-  Timer room_{context_.loop};
   std::optional<HostTunnel> host_;
   std::optional<ClientTunnel> client_;
 };

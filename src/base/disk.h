@@ -13,6 +13,8 @@ using DiskDone = std::function<void(const std::optional<std::string>& failure)>;
 // Runs `work` on the disk's thread. A std::runtime_error that it throws becomes the failure.
 void run_on_disk(Scheduler& scheduler, Task work, DiskDone done);
 
+// A disk that has not finished a write in this time has hung.
+inline constexpr Duration kDiskHungAfter = 30s;
 inline constexpr std::string_view kDiskHung = "the disk has stopped answering";
 // Passes the outcome on to `done`, or else kDiskHung after `limit`, and then never the outcome.
 DiskDone within(Scheduler& scheduler, Duration limit, DiskDone done);

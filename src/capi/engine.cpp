@@ -91,19 +91,27 @@ void Engine::fail_dials(const Problem& problem) {
 }
 
 std::optional<std::string> Engine::client_trouble(Object& waiter) {
-  return watch(
-      client_watch_, [&origin = client().origin()] { return origin.trouble(); }, waiter);
+  return watch([&origin = client().origin()] { return origin.trouble(); }, waiter);
 }
 
-std::optional<std::string> Engine::watch(Timer& timer, const Trouble& trouble, Object& waiter,
-                                         std::int64_t looks) {
+std::optional<std::string> Engine::watch(const Trouble& trouble, Object& waiter) {
   auto why = node_.is_asleep() ? "the node is asleep" : trouble();
   if (!why) return why;
-  timer.start(doubled(kFirstLook, looks / kLooksAtOnePace, kSlowestLook),
-              [=, this, &timer, &waiter] {
-                if (!watch(timer, trouble, waiter, looks + 1)) waiter.announce();
-              });
+  waiters_[&waiter] = trouble;
+  // One caller who keeps asking must not put off the others' look.
+  if (next_look_.deadline() > loop_.now() + kFirstLook) look_later(0);
   return why;
+}
+
+void Engine::look_later(std::int64_t looks) {
+  next_look_.start(doubled(kFirstLook, looks / kLooksAtOnePace, kSlowestLook), [this, looks] {
+    std::erase_if(waiters_, [this](const auto& waiter) {
+      if (node_.is_asleep() || waiter.second()) return false;
+      waiter.first->announce();
+      return true;
+    });
+    if (!waiters_.empty()) look_later(looks + 1);
+  });
 }
 
 void Engine::sleep() {

@@ -45,9 +45,6 @@ class Engine {
   void leave();
 
  private:
-  // For receipts and resets to leave. A peer that gets none tries to resume for 45 s.
-  static constexpr Duration kLastWords = 250ms;
-
   using Trouble = std::function<std::optional<std::string>()>;
   struct Dialling {
     Dialling(Scheduler& scheduler, std::shared_ptr<Stream> its)
@@ -58,11 +55,10 @@ class Engine {
   };
   // A service lasts while its listener or any of its streams does. Each of those holds `use`.
   struct Served {
-    explicit Served(Scheduler& scheduler) : watch(scheduler), removal(scheduler) {}
+    explicit Served(Scheduler& scheduler) : removal(scheduler) {}
     // Null once it is closed.
     std::shared_ptr<Listener> listener;
     std::shared_ptr<void> use;
-    Timer watch;
     Timer removal;
     Lifetime lifetime;
   };
@@ -78,8 +74,8 @@ class Engine {
   void place_call(const Destination& destination, Dialling& dialling);
   void end_dial(const Stream& stream);
   void fail_dials(const Problem& problem);
-  std::optional<std::string> watch(Timer& timer, const Trouble& trouble, Object& waiter,
-                                   std::int64_t looks = 0);
+  std::optional<std::string> watch(const Trouble& trouble, Object& waiter);
+  void look_later(std::int64_t looks);
   void await_delivery(Time deadline);
 
   SystemLoop& loop_;
@@ -88,7 +84,9 @@ class Engine {
   node::Node node_;
   std::map<const Stream*, Dialling> dials_;
   std::map<std::string, Served> services_;
-  Timer client_watch_{loop_};
+  // Each is announced once its trouble is over.
+  std::map<Object*, Trouble> waiters_;
+  Timer next_look_{loop_};
   Timer leaving_{loop_};
 };
 

@@ -58,7 +58,7 @@ std::unique_ptr<Pipe> Engine::take_visitor(const Served& served,
 void Engine::stop_listening(const std::string& name) {
   host().require(name).drain();
   Served& served = services_.at(name);
-  served.watch.stop();
+  waiters_.erase(served.listener.get());
   served.listener.reset();
   served.use.reset();
 }
@@ -79,8 +79,7 @@ Host& Engine::host_of(const Listener& listener) {
 
 std::optional<std::string> Engine::trouble(Listener& listener) {
   const Service& service = host_of(listener).require(listener.name());
-  return watch(
-      services_.at(listener.name()).watch, [&service] { return service.trouble(); }, listener);
+  return watch([&service] { return service.trouble(); }, listener);
 }
 
 }  // namespace lh::capi

@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "circuit/stem_courier.h"
 #include "crypto/address.h"
+#include "feed/seclusion.h"
 #include "guard/path.h"
 #include "guard/pins_file.h"
 #include "roster/classes.h"
@@ -26,8 +27,6 @@ constexpr Duration kQuietBehindQueue = 3s;
 constexpr Duration kTick = 5s;
 constexpr double kRoundTripsToLastHop = 4;
 constexpr Duration kClientIdleAfter = 15min;
-// A tick that comes this late means that the machine slept.
-constexpr Duration kSleep = 30s;
 // Before a relay that is not its guard is asked for the roster. A host that did so as its outage
 // ended would show its address just as its service came back.
 constexpr Duration kHostSeclusion = 2h;

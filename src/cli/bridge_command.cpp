@@ -164,7 +164,7 @@ int run_bridge(const Arguments& arguments) {
     return has_same_keys(line_file, line_of(offered));
   };
   const std::set<Path> had_files = files_in(transport_folder);
-  const Transport transport(daemon.loop(), front);
+  Transport transport(daemon.loop(), front);
   const Transport::Method* offered = transport.method(method);
   if (offered == nullptr) throw Error("the transport program has ended");
   const std::string line = line_of(*offered);

@@ -6,13 +6,11 @@
 #include "cli/commands.h"
 #include "cli/name_count.h"
 #include "cli/request_command.h"
+#include "control/ask.h"
 #include "door/addresses.h"
 
 namespace lh {
 namespace {
-
-// Longer than a download and a write.
-constexpr Duration kPatience = 90s;
 
 std::string describe_name(const Json& name) {
   return name.at("name").get<std::string>() + " " + name.at("address").get<std::string>();
@@ -39,7 +37,7 @@ Command client_request(const std::string& verb, std::string summary, const std::
                        const std::function<std::string(const Json&)>& describe = {}) {
   return asking({"name " + verb, std::move(summary),
                  fmt::format("lanternhouse name {}{}", verb, example), operands},
-                "client", "name-" + verb, describe, kPatience);
+                "client", "name-" + verb, describe, kPatienceForList);
 }
 
 Option name_operand() { return operand("name", "NAME", "Up to 32 letters, digits and hyphens"); }

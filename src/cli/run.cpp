@@ -7,9 +7,9 @@
 #include <csignal>
 #include <list>
 
-#include "base/backoff.h"
 #include "base/error.h"
 #include "base/log.h"
+#include "base/polling.h"
 #include "cli/commands.h"
 #include "crypto/text.h"
 #include "daemon/daemon.h"
@@ -31,7 +31,6 @@
 namespace lh {
 namespace {
 
-constexpr Duration kFirstLook = 2ms;
 constexpr Duration kSlowestLook = 50ms;
 
 using Publications = std::vector<std::pair<std::uint16_t, SocketAddress>>;
@@ -123,7 +122,7 @@ bool linger(SystemLoop& loop, Door& door, ProgramStreams& streams,
   bool cut_off = false;
   Outflow sending = Outflow::kAwaitsReader;
   Time last_busy = loop.now();
-  std::int64_t looks = 0;
+  PollPauses pauses;
   Timer timer(loop);
   Task look = [&] {
     sending = door.wind_up();
@@ -138,10 +137,10 @@ bool linger(SystemLoop& loop, Door& door, ProgramStreams& streams,
       cut_off = true;
       streams.cut_off();
     }
-    timer.start(doubled(kFirstLook, looks++ / 8, kSlowestLook), look);
+    timer.start(std::min(pauses.next(), kSlowestLook), look);
   };
   // The first wait lets the last connections be accepted.
-  timer.start(kFirstLook, look);
+  timer.start(pauses.next(), look);
   loop.run();
   if (cut_off || sending == Outflow::kAwaitsWriter) {
     log::warning("connections that outlived the program were reset");

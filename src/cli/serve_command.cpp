@@ -132,7 +132,7 @@ class Tenure {
       predecessors_.give_place();
       if (metrics_) metrics_->stop_accepting();
     };
-    lender_.on_superseded = std::bind_front(&HostControl::end_superseded, &control);
+    lender_.on_superseded = [&control](const std::string& name) { control.end_superseded(name); };
     if (loan_.terms.value("metrics", "") != metrics_name_) loan_.metrics = FileDescriptor();
     if (metrics_address && !loan_.metrics)
       metrics_.emplace(daemon.loop(), *metrics_address, pages_);

@@ -62,8 +62,8 @@ class ListDownload::ResponsePipe final : public Pipe {
 };
 
 ListDownload::ListDownload(Scheduler& scheduler, ListFollower::Downloaded done)
-    : done_(std::move(done)), deadline_(scheduler), report_(scheduler) {
-  deadline_.start(kLongest, [this] { end(failure_of(Fault::kTimeout)); });
+    : done_(std::move(done)), report_(scheduler) {
+  report_.start(kLongest, [this] { end(failure_of(Fault::kTimeout)); });
 }
 
 ListDownload::~ListDownload() {

@@ -39,7 +39,7 @@ class ListDownload {
   Bytes file_;
   std::size_t taken_ = 0;
   bool ended_ = false;
-  Timer deadline_;
+  // Reports the result, which is a timeout unless `end` comes first.
   Timer report_;
 };
 

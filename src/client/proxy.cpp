@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/polling.h"
+
 namespace lh {
 namespace {
 
@@ -9,7 +11,6 @@ namespace {
 constexpr Duration kLinger = 5s;
 // Between requests. It is as long as Chromium keeps a connection, and we a session.
 constexpr Duration kKeptFor = 5min;
-constexpr Duration kDeliveryPoll = 1s;
 
 }  // namespace
 
@@ -69,7 +70,7 @@ class Proxy::Caller {
 
   void leave_once_delivered() {
     if (!dialect_->reuse.is_kept || socket_->delivery() != Delivery::kPending) return leave();
-    deadline_.start(kDeliveryPoll, [this] { leave_once_delivered(); });
+    deadline_.start(delivery_pauses_.next(), [this] { leave_once_delivered(); });
   }
 
   // A reply is small and the socket's buffer is empty, so anything less than all of it is a
@@ -190,6 +191,7 @@ class Proxy::Caller {
   Bytes input_;
   std::size_t reply_sent_ = 0;
   std::unique_ptr<Call> call_;
+  PollPauses delivery_pauses_;
   Timer deadline_;
   std::shared_ptr<void> again_;
   Lifetime lifetime_;

@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <nlohmann/json.hpp>
-#include <thread>
 
 #include "base/error.h"
 #include "base/output.h"
@@ -14,16 +13,28 @@
 #include "system/state_folder.h"
 
 namespace lh {
-namespace {
-
-constexpr Duration kRetryGap = 100ms;
-
-}  // namespace
 
 Question::Question(SystemLoop& loop, Path state, const Json& request, Duration patience)
-    : state_(std::move(state)), unsent_(json_line(request) + "\n"), deadline_(loop) {
-  deadline_.start(patience, [this] { fail("timeout", "the daemon in {} does not answer"); });
-  socket_ = Socket::connect(loop, control_socket(state_), [this](auto error) { begin(error); });
+    : loop_(loop),
+      state_(std::move(state)),
+      request_(json_line(request) + "\n"),
+      patience_(patience) {
+  dial();
+}
+
+void Question::ask_again() {
+  socket_.reset();
+  received_.clear();
+  enclosed_.clear();
+  cut_ = Cut::kNone;
+  deadline_.start(pauses_.next(), [this] { dial(); });
+}
+
+void Question::dial() {
+  asked_at_ = loop_.now();
+  unsent_ = request_;
+  deadline_.start(patience_, [this] { fail("timeout", "the daemon in {} does not answer"); });
+  socket_ = Socket::connect(loop_, control_socket(state_), [this](auto error) { begin(error); });
 }
 
 void Question::begin(std::error_code error) {
@@ -63,8 +74,7 @@ void Question::read() {
     return on_answer(Json::parse(received_));
   }
   if (got.status == Transfer::kWouldBlock) return socket_->when_readable([this] { read(); });
-  cut_ = true;
-  unread_ = is_reset || !unsent_.empty();
+  cut_ = is_reset || !unsent_.empty() ? Cut::kUnread : Cut::kUnanswered;
   fail("failed", "the daemon in {} stopped before it answered");
 }
 
@@ -96,8 +106,9 @@ Json ask(const Path& state, const Json& request, Duration patience) {
 
 Json ask(SystemLoop& loop, std::optional<Question>& asked, const Path& state, const Json& request,
          Duration patience) {
-  for (const Time deadline = loop.now() + patience;; std::this_thread::sleep_for(kRetryGap)) {
-    Json answer = asked.emplace(loop, state, request, patience).await(loop);
+  asked.emplace(loop, state, request, patience);
+  for (const Time deadline = loop.now() + patience;; asked->ask_again()) {
+    Json answer = asked->await(loop);
     const bool passing = answer.value("error", "") == kBeingReplaced || asked->was_unread();
     if (!passing || loop.now() >= deadline) return answer;
   }

@@ -10,7 +10,6 @@ constexpr Duration kGap = 1min;
 constexpr Duration kIdleGap = 30min;
 constexpr Duration kFreshFor = 1s;
 constexpr Duration kPatience = 1s;
-constexpr Duration kHung = 30s;
 
 }  // namespace
 
@@ -45,7 +44,8 @@ void DiskProbe::answer() {
 }
 
 std::optional<std::string> DiskProbe::trouble() const {
-  if (began_ && scheduler_.now() > *began_ + kHung) return "its disk has stopped answering";
+  if (began_ && scheduler_.now() > *began_ + kDiskHungAfter)
+    return "its disk has stopped answering";
   return failure_ ? std::optional("it cannot use its disk: " + *failure_) : std::nullopt;
 }
 

@@ -211,9 +211,8 @@ std::string host_metrics(const Json& status, const std::function<bool(const std:
 
 class MetricsServer::Scrape {
  public:
-  Scrape(Loop& loop, MetricsServer& server, std::unique_ptr<Socket> socket)
-      : server_(server), socket_(std::move(socket)), limit_(loop) {
-    limit_.start(kLongestScrape, [this] { end(); });
+  Scrape(MetricsServer& server, std::unique_ptr<Socket> socket)
+      : server_(server), socket_(std::move(socket)) {
     socket_->when_readable([this] { read(); });
   }
 
@@ -237,25 +236,30 @@ class MetricsServer::Scrape {
     socket_->when_writable([this] { write(); });
   }
 
-  void end() { server_.scrapes_.remove(*this); }
+  void end() { server_.scrapes_.take(this); }
 
   MetricsServer& server_;
   std::unique_ptr<Socket> socket_;
   HttpMessage request_{HttpMessage::Kind::kRequest};
   std::string unsent_;
-  Timer limit_;
 };
 
 MetricsServer::MetricsServer(SystemLoop& loop, const Endpoint& address, Pages pages)
-    : pages_(std::move(pages)), listener_(hold_port(loop, address, acceptor(loop))) {}
+    : pages_(std::move(pages)),
+      scrapes_(loop, kMostScrapes),
+      listener_(hold_port(loop, address, acceptor())) {}
 
 MetricsServer::MetricsServer(SystemLoop& loop, FileDescriptor listener, Pages pages)
-    : pages_(std::move(pages)), listener_(adopt_port(loop, listener.release(), acceptor(loop))) {}
+    : pages_(std::move(pages)),
+      scrapes_(loop, kMostScrapes),
+      listener_(adopt_port(loop, listener.release(), acceptor())) {}
 
-Listener::Accepted MetricsServer::acceptor(Loop& loop) {
-  return [this, &loop](std::unique_ptr<Socket> socket) {
-    if (scrapes_.size() >= kMostScrapes) return;
-    scrapes_.add(std::make_unique<Scrape>(loop, *this, std::move(socket)));
+Listener::Accepted MetricsServer::acceptor() {
+  return [this](std::unique_ptr<Socket> socket) {
+    if (scrapes_.full()) return;
+    auto scrape = std::make_unique<Scrape>(*this, std::move(socket));
+    const Scrape* key = scrape.get();
+    scrapes_.put(key, std::move(scrape), kLongestScrape);
   };
 }
 

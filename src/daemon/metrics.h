@@ -1,8 +1,8 @@
 #pragma once
 
+#include "base/expiring.h"
 #include "base/file_descriptor.h"
 #include "base/json.h"
-#include "base/owned.h"
 #include "config/arguments.h"
 #include "linux/system_socket.h"
 
@@ -44,11 +44,11 @@ class MetricsServer {
  private:
   class Scrape;
 
-  Listener::Accepted acceptor(Loop& loop);
+  Listener::Accepted acceptor();
   std::string answer(const HttpMessage& request) const;
 
   Pages pages_;
-  Owned<Scrape> scrapes_;
+  Expiring<const Scrape*, std::unique_ptr<Scrape>> scrapes_;
   std::unique_ptr<HeldPort> listener_;
 };
 

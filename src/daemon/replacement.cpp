@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "base/log.h"
+#include "base/polling.h"
 #include "control/answer.h"
 #include "control/ask.h"
 #include "daemon/predecessors.h"
@@ -15,13 +16,8 @@
 namespace lh {
 namespace {
 
-constexpr Duration kRetryGap = 50ms;
-// For the running host to finish its writes.
-constexpr Duration kLongestAnswer = 30s;
 // For a process that has the lock to open its control socket, or for another replacement to end.
 constexpr Duration kLongestTurn = 120s;
-// To read a service's keys, or to make them.
-constexpr Duration kStartForEach = 50ms;
 constexpr Duration kLookGap = 20ms;
 constexpr Duration kFeedGap = 500ms;
 // For one more service to catch up.
@@ -52,10 +48,12 @@ std::optional<std::string> shortfall(const Json& before, const Json& now) {
 Loan borrow_folder(const Path& state, std::size_t services) {
   SystemLoop loop;
   const Time deadline = loop.now() + kLongestTurn;
-  for (bool told = false;; std::this_thread::sleep_for(kRetryGap)) {
+  PollPauses pauses;
+  for (bool told = false;; std::this_thread::sleep_for(pauses.next())) {
     if (auto lock = FolderLock::try_to_take(state)) return {std::move(*lock)};
     auto watchdog = std::make_unique<Watchdog>(kLongestStart);
-    Question question(loop, state, {{"command", "replace"}, {"pid", getpid()}}, kLongestAnswer);
+    // The running host first finishes its writes.
+    Question question(loop, state, {{"command", "replace"}, {"pid", getpid()}}, kDiskHungAfter);
     Json answer = question.await(loop);
     std::vector<FileDescriptor> enclosed = question.take_enclosed();
     const std::string error = answer.value("error", "");
@@ -64,7 +62,7 @@ Loan borrow_folder(const Path& state, std::size_t services) {
       if (!answer.contains("host-id") || answer.contains("older"))
         throw Error("a host from before release 0.4.1 still runs there; stop it, and then start");
       const auto count = static_cast<int>(services + answer.at("added").size());
-      watchdog->feed(kLongestStart + kStartForEach * count);
+      watchdog->feed(kLongestStart + Host::kTimeForKeys * count);
       return {FolderLock(std::move(enclosed[0])), question.take_connection(),
               std::move(enclosed[1]), std::move(answer), std::move(watchdog)};
     }

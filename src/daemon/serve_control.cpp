@@ -16,8 +16,6 @@ namespace {
 // Less than a command's own patience, so that it hears why.
 constexpr Duration kLongestAdd = 50s;
 
-constexpr Duration kHandOverPoll = 20ms;
-
 // So that a request is checked by the code that checks a file.
 // NOLINTNEXTLINE(misc-no-recursion): the control socket limits nesting.
 void add_member(Setting& table, const std::string& name, const Json& value) {
@@ -218,14 +216,15 @@ void HostControl::end(const std::string& name, std::string_view error, std::stri
   host_.remove(name);
 }
 
-void HostControl::end_superseded(const std::string& name) {
+void HostControl::end_superseded(const std::string& name, PollPauses pauses) {
   Service* service = host_.find(name);
   if (service == nullptr) return;
   host_.bar_all(name);
   // The others must hear that it is leaving, or `revoke` would wait for its answer in vain.
   if (!service->handed_over()) {
     Timer& again = ending_.try_emplace(name, loop_).first->second;
-    return again.start(kHandOverPoll, [this, name] { end_superseded(name); });
+    const Duration pause = pauses.next();
+    return again.start(pause, [=, this] { end_superseded(name, pauses); });
   }
   if (added_.contains(name)) return end(name, "failed", "the service's keys were superseded");
   host_.remove(name);

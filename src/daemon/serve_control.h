@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/polling.h"
 #include "config/setting.h"
 #include "control/control.h"
 #include "service/host.h"
@@ -20,7 +21,7 @@ class HostControl {
   // Answers the `add` that waits for this service. False if its address is yet to be printed.
   bool reached(const std::string& name);
   // Resets the streams of the service of that name, if there is one.
-  void end_superseded(const std::string& name);
+  void end_superseded(const std::string& name, PollPauses pauses = {});
   bool is_ephemeral(const std::string& name) const;
   // The services that were added to last, for the process that replaces this one to `inherit`.
   Json bequest() const;

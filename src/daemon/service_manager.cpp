@@ -3,14 +3,12 @@
 #include <sys/socket.h>
 #include <sys/un.h>
 
-#include <thread>
-
 #include "base/file_descriptor.h"
+#include "system/wait_until.h"
 
 namespace lh {
 namespace {
 
-constexpr Duration kRetryGap = 50ms;
 constexpr Duration kLongestLastWord = 30s;
 
 // False if it may work later. A name that begins with @ is an abstract socket's.
@@ -32,10 +30,10 @@ bool dispose_of(std::string_view news) {
 
 // NOLINTNEXTLINE(bugprone-exception-escape): only for lack of memory.
 ServiceManager::~ServiceManager() {
-  for (Duration waited{}; !unsent_.empty() && waited < kLongestLastWord; waited += kRetryGap) {
-    std::this_thread::sleep_for(kRetryGap);
+  wait_until(kLongestLastWord, [this] {
     send_unsent();
-  }
+    return unsent_.empty();
+  });
 }
 
 bool ServiceManager::is_present() { return secure_getenv("NOTIFY_SOCKET") != nullptr; }
@@ -46,8 +44,8 @@ void ServiceManager::tell(std::string news) {
 }
 
 void ServiceManager::send_unsent() {
-  while (!unsent_.empty() && dispose_of(unsent_.front())) unsent_.pop_front();
-  if (!unsent_.empty()) retry_.start(kRetryGap, [this] { send_unsent(); });
+  for (; !unsent_.empty() && dispose_of(unsent_.front()); unsent_.pop_front()) pauses_ = {};
+  if (!unsent_.empty()) retry_.start(pauses_.next(), [this] { send_unsent(); });
 }
 
 }  // namespace lh

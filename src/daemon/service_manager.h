@@ -3,6 +3,7 @@
 #include <deque>
 #include <string>
 
+#include "base/polling.h"
 #include "base/scheduler.h"
 
 namespace lh {
@@ -24,6 +25,7 @@ class ServiceManager {
   void send_unsent();
 
   std::deque<std::string> unsent_;
+  PollPauses pauses_;
   Timer retry_;
 };
 

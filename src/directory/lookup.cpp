@@ -2,10 +2,11 @@
 
 #include <utility>
 
+#include "guard/lookup_roster.h"
+
 namespace lh {
 namespace {
 
-constexpr Duration kLongestLookup = 12s;
 // Enough to wait out two silent stems even when no hedge is allowed.
 constexpr Duration kLongestFetch = 25s;
 constexpr Duration kRosterPoll = 100ms;

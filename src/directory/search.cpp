@@ -11,7 +11,6 @@ namespace lh {
 namespace {
 
 constexpr unsigned kMostTries = 4;
-constexpr Duration kLongestPause = 3s;
 // Asking every seat is a hedge, which in a congested network only joins the same queues.
 constexpr Duration kWaitWithoutHedge = 6s;
 // How often to look whether a refresh has brought the newer roster, and for how long.
@@ -289,7 +288,7 @@ void Search::tell(Asked& asked, const Digest& digest) {
     const auto* declined = reply ? std::get_if<wire::Declined>(&*reply) : nullptr;
     Asked& told = entry(id);
     told.tell_at =
-        context_.scheduler.now() + pause_after(told.tries++, kLongestPause, context_.random);
+        context_.scheduler.now() + pause_after(told.tries++, kLongestReadPause, context_.random);
     // Release 0.4.0 calls the request invalid, and the fetch is owed all the same.
     if (reply && (declined == nullptr || *declined == wire::Declined::kInvalid))
       told.knows = digest;
@@ -310,7 +309,7 @@ void Search::take(const NodeId& id, const std::optional<Bytes>& bytes) {
   if (spared) asked.tries = 0;
   asked.again_at = context_.scheduler.now() +
                    (spared ? context_.request.patience / 2
-                           : pause_after(asked.tries, kLongestPause, context_.random));
+                           : pause_after(asked.tries, kLongestReadPause, context_.random));
   const auto reply = bytes ? wire::decode<wire::DirectoryReply>(*bytes) : std::nullopt;
   if (const auto* expired = reply ? std::get_if<wire::Expired>(&*reply) : nullptr) {
     if (expired->present > ring().period) asked.present = expired->present;

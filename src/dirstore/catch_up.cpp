@@ -11,7 +11,6 @@
 namespace lh {
 namespace {
 
-constexpr Duration kLongestPause = 3s;
 // The first copy brings nearly everything, so it has this start on the others.
 constexpr Duration kHeadStart = 1s;
 // For the seats beyond a quorum.
@@ -149,7 +148,7 @@ void CatchUp::end_copy(Peer& peer, std::optional<Copy> copy) {
     peer.lease.renew(copy->process, copy->asked, now);
     peer.copy = std::move(copy);
   }
-  again(peer, pause_after(++peer.tries, kLongestPause, context_.random));
+  again(peer, pause_after(++peer.tries, kLongestReadPause, context_.random));
   ask_the_rest();
   review();
 }
@@ -159,7 +158,7 @@ void CatchUp::review() {
   const auto own = disk_state(context_, seating_);
   if (!own || !enough(*own)) {
     ask_the_rest();
-    return review_.start(kLongestPause, [this] { review(); });
+    return review_.start(kLongestReadPause, [this] { review(); });
   }
   patient_until_ = patient_until_.value_or(now + kPatience);
   const auto awaited = [this](const Peer& peer) {

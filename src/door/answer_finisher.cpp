@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/log.h"
+#include "base/polling.h"
 #include "control/ask.h"
 #include "system/descriptor_passing.h"
 
@@ -14,7 +15,6 @@ namespace lh {
 namespace {
 
 constexpr std::size_t kBlock = std::size_t{64} << 10;
-constexpr Duration kLookEvery = 1s;
 constexpr Duration kPatience = 10s;
 
 }  // namespace
@@ -33,6 +33,7 @@ struct AnswerFinisher::Answer {
   std::size_t sent = 0;
   bool is_whole = false;
   std::unique_ptr<Socket> host;
+  PollPauses pauses;
   Timer next_look;
 };
 
@@ -103,7 +104,8 @@ void AnswerFinisher::send(Place answer) {
 void AnswerFinisher::close_once_delivered(Place answer) {
   const Delivery delivery = answer->host->delivery();
   if (delivery == Delivery::kPending) {
-    return answer->next_look.start(kLookEvery, [this, answer] { close_once_delivered(answer); });
+    return answer->next_look.start(answer->pauses.next(),
+                                   [this, answer] { close_once_delivered(answer); });
   }
   answer->host->reset_on_close(!answer->is_whole || delivery != Delivery::kDone);
   answers_.erase(answer);

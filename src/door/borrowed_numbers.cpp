@@ -7,15 +7,10 @@
 #include "door/addresses.h"
 
 namespace lh {
-namespace {
-
-constexpr Duration kAskEvery = 200ms;
-
-}  // namespace
 
 std::optional<std::uint32_t> BorrowedNumbers::next() {
   if (left_ == 0) {
-    if (!std::exchange(asking_, true)) pause_.start(0s, [this] { ask(); });
+    if (!question_) ask();
     return std::nullopt;
   }
   --left_;
@@ -34,13 +29,12 @@ void BorrowedNumbers::answered(const Json& answer) {
     if (!std::exchange(warned_, true)) {
       log::warning("new names wait for the client: {}", answer.value("message", ""));
     }
-    return pause_.start(kAskEvery, [this] { ask(); });
+    return question_->ask_again();
   }
   next_ = answer["first"].get<std::uint32_t>();
   left_ = std::exchange(batch_, std::min(2 * batch_, kMostAtOnce));
-  asking_ = warned_ = false;
-  // The connection holds one of the client's files. Asking again replaces this task.
-  pause_.start(0s, [this] { question_.reset(); });
+  warned_ = false;
+  question_.reset();
   on_more();
 }
 

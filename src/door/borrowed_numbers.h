@@ -10,8 +10,7 @@ class BorrowedNumbers {
  public:
   static constexpr std::uint32_t kMostAtOnce = 1024;
 
-  BorrowedNumbers(SystemLoop& loop, Path state)
-      : loop_(loop), state_(std::move(state)), pause_(loop) {}
+  BorrowedNumbers(SystemLoop& loop, Path state) : loop_(loop), state_(std::move(state)) {}
 
   // After nothing, `on_more` follows.
   std::optional<std::uint32_t> next();
@@ -24,9 +23,8 @@ class BorrowedNumbers {
 
   SystemLoop& loop_;
   const Path state_;
-  Timer pause_;
+  // Only while it has run out, since the connection holds one of the client's files.
   std::optional<Question> question_;
-  bool asking_ = false;
   bool warned_ = false;
   std::uint32_t next_ = 0;
   std::uint32_t left_ = 0;

@@ -18,11 +18,8 @@ constexpr std::string_view kCut = "the stream was cut before its end, so data ma
 constexpr std::string_view kOutOfReach =
     "the client is in another network namespace; inside 'lanternhouse run', connect to the address "
     "directly";
-constexpr Duration kAskEvery = 200ms;
 // For a client that is being started, or started again.
 constexpr Duration kLongestWait = 30s;
-// A client that has just started first fetches the list that the name is from.
-constexpr Duration kAnswerPatience = 90s;
 constexpr Duration kExplainWaitAfter = 5s;
 // For the receipt of an application that has gone, while the service may be sending without end.
 constexpr Duration kReceiptWait = 5s;
@@ -46,7 +43,7 @@ class Door::Passage {
         application_(*application),
         near_(std::move(application)),
         request_(std::move(request)),
-        patience_(door.loop_) {
+        limit_(door.loop_) {
     ++door_.unopened_;
   }
   ~Passage() { count_as_opened(); }
@@ -54,7 +51,7 @@ class Door::Passage {
   void start(std::list<Passage>::iterator place) {
     place_ = place;
     near_->when_reset([this] { end(std::string(kCut)); });
-    patience_.start(kLongestWait, [this] {
+    limit_.start(kLongestWait, [this] {
       end(door_.endpoint_ ? std::string(kOutOfReach) : "no client is running");
     });
     dial();
@@ -62,12 +59,12 @@ class Door::Passage {
 
   // If it is still waiting for the door to open.
   void dial() {
-    if (!door_.endpoint_ || !patience_.running()) return;
+    if (!door_.endpoint_ || pump_) return;
     dialling_ = Socket::connect(door_.loop_, *door_.endpoint_, [this](std::error_code error) {
       // The client has just stopped, and the door has yet to hear of it.
       if (error == std::errc::connection_refused) return;
       if (error) return end("the client cannot be reached: " + error.message());
-      patience_.stop();
+      limit_.stop();
       connected();
     });
   }
@@ -77,9 +74,9 @@ class Door::Passage {
     const Outflow outflow = pump_->wind_up(Splice::kNear);
     // Only an alert, which the service may never read, stands before the end.
     if (outflow != Outflow::kAwaitsReader || application_.wants_receipt()) {
-      alert_patience_.stop();
-    } else if (!alert_patience_.running()) {
-      alert_patience_.start(kReceiptWait, [this] { end(std::nullopt); });
+      limit_.stop();
+    } else if (!limit_.running()) {
+      limit_.start(kReceiptWait, [this] { end(std::nullopt); });
     }
     return outflow;
   }
@@ -143,8 +140,8 @@ class Door::Passage {
   // Until the pump has it.
   std::unique_ptr<Pipe> near_;
   wire::DoorRequest request_;
-  Timer patience_;
-  Timer alert_patience_{door_.loop_};
+  // Ends it, if it waits too long for the door, or in the end for its last alert.
+  Timer limit_;
   std::unique_ptr<Socket> dialling_;
   OpenFiles::Lease far_file_ = door_.files_.take();
   Bytes verdict_;
@@ -158,8 +155,7 @@ Door::Door(SystemLoop& loop, Path state, Kind kind, std::string name)
       kind_(kind),
       name_(std::move(name)),
       files_(loop.files()),
-      refusal_(loop),
-      retry_(loop) {
+      refusal_(loop) {
   ask();
 }
 
@@ -170,7 +166,7 @@ void Door::ask() {
   Json request{{"command", "door"}, {"streams", kind_ == Kind::kStreams}};
   if (!name_.empty()) request["name"] = name_;
   if (!first_address_.empty()) request["address"] = first_address_;
-  question_.emplace(loop_, state_, request, kAnswerPatience).on_answer =
+  question_.emplace(loop_, state_, request, kPatienceForList).on_answer =
       [this](const Json& answer) { answered(answer); };
 }
 
@@ -186,16 +182,13 @@ void Door::answered(const Json& answer) {
     if (endpoint_ && !loop_.seen_listening(*endpoint_)) throw Error(std::string(kOutOfReach));
     loop_.stop();
   }
-  if (!endpoint_) return retry_.start(kAskEvery, [this] { ask(); });
+  if (!endpoint_) return question_->ask_again();
   // Another user may now take its port, so nothing more is sent there.
-  question_->when_hung_up([this] {
-    endpoint_.reset();
-    retry_.start(0s, [this] { ask(); });
-  });
+  question_->when_hung_up([this] { ask(); });
   for (Passage& passage : passages_) passage.dial();
 }
 
-// An older client refuses this, so the answer does not matter.
+// It only saves time, so the answer does not matter.
 void Door::meet_ahead(const std::string& host, std::uint16_t port) {
   if (!endpoint_) return;
   meeting_.emplace(

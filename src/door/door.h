@@ -61,7 +61,6 @@ class Door {
   std::string first_address_;
   OpenFiles& files_;
   Timer refusal_;
-  Timer retry_;
   std::optional<Question> question_;
   std::optional<Question> meeting_;
   // While the door is open.

@@ -9,7 +9,6 @@
 namespace lh {
 namespace {
 
-constexpr Duration kAskEvery = 200ms;
 // Time for a client to restart, or to reach the network.
 constexpr Duration kPatience = 20s;
 constexpr Duration kLongestGapInFailures = 1s;
@@ -17,26 +16,18 @@ constexpr Duration kLongestGapInFailures = 1s;
 }  // namespace
 
 void RemoteResolver::ask(const std::string& name, const Found& found) {
-  ask(askings_.emplace(askings_.end(), loop_), name, found);
-}
-
-void RemoteResolver::ask(std::list<Asking>::iterator asking, const std::string& name,
-                         const Found& found) {
   const Json request{{"command", "resolve"}, {"address", name}};
-  const Time asked = loop_.now();
-  asking->question.emplace(loop_, state_, request).on_answer = [=, this](const Json& reply) {
+  const auto question = questions_.emplace(questions_.end(), loop_, state_, request);
+  question->on_answer = [=, this](const Json& reply) {
     Answer answer;
     const std::string error = reply.value("error", "");
     if (reply.contains("address")) {
       answer.service = require_address(reply.value("address", ""));
     } else if (error != describe(Fault::kUnknownName).name) {
-      answer.failed = gives_up(asked, error);
-      if (!answer.failed) {
-        asking->question.reset();
-        return asking->pause.start(kAskEvery, [=, this] { ask(asking, name, found); });
-      }
+      answer.failed = gives_up(question->asked_at(), error);
+      if (!answer.failed) return question->ask_again();
     }
-    askings_.erase(asking);
+    questions_.erase(question);
     found(answer);
   };
 }

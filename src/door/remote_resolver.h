@@ -24,18 +24,11 @@ class RemoteResolver {
   void ask(const std::string& name, const Found& found);
 
  private:
-  struct Asking {
-    explicit Asking(Scheduler& scheduler) : pause(scheduler) {}
-    Timer pause;
-    std::optional<Question> question;
-  };
-
-  void ask(std::list<Asking>::iterator asking, const std::string& name, const Found& found);
   bool gives_up(Time asked, const std::string& error);
 
   SystemLoop& loop_;
   const Path state_;
-  std::list<Asking> askings_;
+  std::list<Question> questions_;
   // Of questions that have failed in a row. They share their patience, since a program's resolver
   // repeats each several times.
   Time failing_since_;

@@ -22,8 +22,7 @@ LeapCheck::LeapCheck(Scheduler& scheduler, Links& links, RosterView& view, Rando
       links_(links),
       view_(view),
       random_(random),
-      file_(scheduler, state / "left-roster"),
-      timer_(scheduler) {
+      file_(scheduler, state / "left-roster") {
   try {
     const auto stored = wire::restore<StoredLeft>(file_.path());
     if (!stored) return;
@@ -53,7 +52,7 @@ void LeapCheck::follow(Chain left) {
   follower_.emplace(scheduler_, links_, *left_, random_,
                     Follower::Options{.sources = authorities, .only_guards = true});
   follower_->on_answer = [this, rank] {
-    if (left_->chain().rank() > rank) timer_.start(0s, [this] { end(); });
+    if (left_->chain().rank() > rank) end();
   };
 }
 

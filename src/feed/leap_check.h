@@ -26,7 +26,6 @@ class LeapCheck {
   SavedFile file_;
   std::optional<RosterView> left_;
   std::optional<Follower> follower_;
-  Timer timer_;
 };
 
 }  // namespace lh

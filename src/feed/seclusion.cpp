@@ -8,8 +8,6 @@ namespace lh {
 namespace {
 
 constexpr Duration kStep = 5s;
-// A step that takes longer than this was spent asleep.
-constexpr Duration kLongestStep = 30s;
 constexpr int kGapsInWait = 12;
 
 struct StoredSeclusion {
@@ -53,7 +51,7 @@ void Seclusion::count() {
   if (over()) return;
   timer_.start(std::min(kStep, left_.value()), [this, began = scheduler_.now()] {
     const Duration taken = scheduler_.now() - began;
-    if (taken <= kLongestStep) left_ = std::max<Duration>(left_.value() - taken, 0s);
+    if (taken <= kSleep) left_ = std::max<Duration>(left_.value() - taken, 0s);
     if (saved_.value_or(2 * least_) - *left_ >= least_ / kGapsInWait) save();
     count();
   });

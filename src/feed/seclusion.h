@@ -5,6 +5,9 @@
 
 namespace lh {
 
+// A timer of a few seconds that takes longer than this shows that the machine slept.
+inline constexpr Duration kSleep = 30s;
+
 // How long an origin keeps to guards that fail, before it shows its address to any other relay.
 // Only time spent trying counts: a sleep or a clock that jumps says nothing about the guards.
 class Seclusion {

@@ -25,7 +25,6 @@ constexpr Duration kLatestTelling = 6s;
 // For each follower, so that the rate does not grow with their number.
 constexpr Duration kTellingGap = 70ms;
 constexpr Duration kBetweenTellings = 1min;
-constexpr Duration kMostLagForTelling = 40ms;
 
 enum class Loss : std::uint8_t { kSlight, kWorthTelling, kWide };
 
@@ -158,7 +157,7 @@ void FeedServer::send_part(Place reader) {
 
 // Behind a queue the repairs need the packets more, so the rest runs on until `due`.
 void FeedServer::tell(Place reader, Time due) {
-  reader->rest_cut_short = !wide_loss_ && links_.known_lag() < kMostLagForTelling;
+  reader->rest_cut_short = !wide_loss_ && !links_.lags();
   if (reader->rest_cut_short) return answer(reader);
   reader->rest.start_at(due, [this, reader] { answer(reader); });
 }

@@ -3,8 +3,6 @@
 namespace lh {
 namespace {
 
-// As long as a lookup for a visit.
-constexpr Duration kPatience = 12s;
 constexpr Duration kBetweenAsks = 1s;
 
 }  // namespace
@@ -27,7 +25,7 @@ RosterView& LookupRoster::view() {
 void LookupRoster::refresh() {
   if (follower_) return follower_->review();
   if (scheduler_.now() < next_ask_) return;
-  stop_.start(kPatience, [this] { stop(); });
+  stop_.start(kLongestLookup, [this] { stop(); });
   if (&view() == &common_) copy_ = std::make_unique<RosterView>(common_, chain_);
   follower_ = std::make_unique<Follower>(scheduler_, links_, *copy_, random_,
                                          Follower::Options{.sources = guard_, .only_guards = true});
@@ -42,7 +40,7 @@ void LookupRoster::refresh() {
 void LookupRoster::stop() {
   follower_.reset();
   if (&view() == &common_) return copy_.reset();
-  stop_.start(kPatience, [this] { stop(); });
+  stop_.start(kLongestLookup, [this] { stop(); });
 }
 
 }  // namespace lh

@@ -4,6 +4,9 @@
 
 namespace lh {
 
+// For a visit. News of the roster is sought for as long.
+inline constexpr Duration kLongestLookup = 12s;
+
 // The roster by which a client's lookups behind one colour's guard find their seats. A directory
 // can make a lookup want news at a moment of its choosing. So that news comes through the lookup's
 // own guard, into a copy of the roster, and the guard of the other colour sees no trace of it.

@@ -25,7 +25,6 @@ constexpr Duration kRostersTurn = 9s;
 // one. Shorter delays are mostly queues, which another ping would only join.
 constexpr Duration kFirstSurprise = 200ms;
 constexpr Duration kSurprise = 1s;
-constexpr Duration kLagging = 40ms;
 constexpr std::uint32_t kPingNumbers = 1 << 30;
 static_assert(kPingNumbers < ProxyWindow::kFirstPing);
 
@@ -165,7 +164,7 @@ void Link::await_answer() {
   if (silence_limit_.running()) return;
   const bool in_mesh = peer_ && links_.is_relay(*peer_);
   const Duration wait = std::max(in_mesh ? kRelaysAnswerWait : kAnswerWait, 3 * round_trip_);
-  silence_limit_.start(wait + stretched(lagging() ? 1s : 0s), [this, in_mesh] {
+  silence_limit_.start(wait + stretched(links_.lags() ? 1s : 0s), [this, in_mesh] {
     silence_.stalled = is_held_up();
     if (!in_mesh) return ping(kAnswerWait / 2);
     silence_limit_.start(kRostersTurn, [this] { ping(); });
@@ -198,7 +197,8 @@ void Link::time_answer(Duration taken) {
 // span a stall is followed by another, which replaces it if it is much shorter.
 void Link::smooth_round_trip(Duration sample) {
   const Duration surprising = round_trip_ == 0s ? kFirstSurprise : 2 * round_trip_ + kSurprise;
-  if (sample > surprising && !lagging()) time_round_trip();
+  // Under lag a late answer is no news, and pings would be much of the load.
+  if (sample > surprising && !links_.lags()) time_round_trip();
   const bool afresh = round_trip_ == 0s || sample < round_trip_ / 2;
   round_trip_ = afresh ? sample : round_trip_ + (sample - round_trip_) / 4;
 }
@@ -208,9 +208,6 @@ void Link::sample_lag() {
   links_.lag_.expect(pong_due_.emplace(links_.loop_.now() + quickest()));
   time_round_trip();
 }
-
-// Then a late answer is no news, and pings would be much of the load.
-bool Link::lagging() const { return links_.known_lag() > kLagging; }
 
 // When every neighbour is late, giving one up would only add a dial to the queue.
 Duration Link::stretched(Duration limit) const {

@@ -100,7 +100,6 @@ class Link final : public CongestionWindow::Member, public std::enable_shared_fr
   void take_round_trip(Duration sample);
   void smooth_round_trip(Duration sample);
   void sample_lag();
-  bool lagging() const;
   Duration stretched(Duration limit) const;
   void ping(Duration waited = 0s);
   void await_pong(Duration wait, bool sent);

@@ -9,6 +9,7 @@ namespace {
 // For this long, circuits towards a peer that fell silent fail at once, while it is dialled again.
 constexpr Duration kSilenceRemembered = 60s;
 constexpr Duration kNearby = 2ms;
+constexpr Duration kLagging = 40ms;
 constexpr int kDrawsForLag = 4;
 constexpr Duration kUnusedLife = 3min;
 constexpr Duration kWatchGap = 10s;
@@ -414,6 +415,8 @@ void Links::watch_used_links() {
   for (const auto& link : stuck) link->close(Link::Cause::kSilent);
   watch_.start(kWatchGap, [this] { watch_used_links(); });
 }
+
+bool Links::lags() const { return known_lag() > kLagging; }
 
 const Links::Acceptor* Links::acceptor(std::uint8_t topic) const {
   const auto found = acceptors_.find(static_cast<Topic>(topic));

@@ -154,6 +154,8 @@ class Links {
   Duration lag();
   // What is known of it without measuring, bulk or not.
   Duration known_lag() const { return std::max(lag_.at(loop_.now()), shared_window_.wait()); }
+  // Whether that is enough to show that this node stands in a queue.
+  bool lags() const;
   // From the samples of `lag`, and likewise 0 while most cells are bulk.
   Duration delay_on_most() const {
     return lag_.mostly_bulk() ? 0s : lag_.on_most_links(loop_.now());

@@ -12,6 +12,7 @@
 #include <thread>
 #include <utility>
 
+#include "base/polling.h"
 #include "linux/lmdb_database.h"
 
 namespace lh {
@@ -109,14 +110,15 @@ std::optional<LmdbCheck::Finding> LmdbCheck::poll() {
 
 // It counts its own pauses, so that a freeze of both processes does not pass for a stall.
 std::optional<LmdbCheck::Finding> LmdbCheck::wait() {
-  constexpr Duration kPause = 2ms;
-  for (Duration used{}, stalled{}; stalled < kLongestStall; stalled += kPause) {
-    if (const auto finding = poll()) return finding;
+  std::optional<Finding> finding;
+  PollPauses pauses;
+  for (Duration used{}, moved_at{}; !(finding = poll());) {
     const Duration now_used = processor_time_of(child_);
-    if (std::exchange(used, now_used) != now_used) stalled = {};
-    std::this_thread::sleep_for(kPause);
+    if (std::exchange(used, now_used) != now_used) moved_at = pauses.total();
+    if (pauses.total() >= moved_at + kLongestStall) break;
+    std::this_thread::sleep_for(pauses.next());
   }
-  return std::nullopt;
+  return finding;
 }
 
 }  // namespace lh

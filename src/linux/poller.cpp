@@ -22,8 +22,6 @@ namespace {
 
 // By Watch::Kind.
 constexpr std::array<std::uint32_t, 3> kEvents{EPOLLIN, EPOLLOUT, EPOLLERR};
-// The clock of epoll's time-out stops during suspend. An idle loop sets an alarm instead.
-constexpr Duration kLongestSleep = 5s;
 
 int opened(int descriptor) {
   if (descriptor < 0) {

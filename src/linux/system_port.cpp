@@ -9,11 +9,10 @@
 #include "base/random.h"
 #include "linux/raw_address.h"
 #include "linux/system_socket.h"
+#include "system/acceptor.h"
 
 namespace lh {
 namespace {
-
-constexpr int kAcceptsPerTurn = 64;
 
 // What a process that was killed leaves behind. A datagram socket asks without being accepted.
 bool is_dead_socket(const Path& path) {
@@ -76,18 +75,18 @@ class SystemPort final : public HeldPort {
     accepted_ = std::move(accepted);
     if (!remove_dead_socket() || !take(descriptor, address)) fail_to_listen(address, last_error());
     inode_ = inode_at(path_);
-    wait();
+    acceptor_.start(*watch_);
   }
   SystemPort(SystemLoop& loop, int listening, Listener::Accepted accepted)
       : loop_(loop), watch_(std::in_place, loop, listening) {
     accepted_ = std::move(accepted);
-    wait();
+    acceptor_.start(*watch_);
   }
   SystemPort(SystemLoop& loop, Path taken, Listener::Accepted accepted)
       : loop_(loop), path_(std::move(taken)) {
     accepted_ = std::move(accepted);
     replace_socket_file();
-    wait();
+    acceptor_.start(*watch_);
   }
   // Another process may have put its own socket there since.
   ~SystemPort() override {
@@ -106,7 +105,7 @@ class SystemPort final : public HeldPort {
   // A Unix socket leaves its file. A TCP socket stays bound, and stops sharing its port.
   void stop_listening() override {
     if (!std::exchange(listening_, false)) return;
-    pause_.stop();
+    acceptor_.stop();
     if (!path_.empty()) return watch_.reset();
     set_option(watch_->descriptor(), SOL_SOCKET, SO_REUSEADDR, 0);
     shutdown(watch_->descriptor(), SHUT_RDWR);
@@ -118,7 +117,7 @@ class SystemPort final : public HeldPort {
       fail_to_listen(path_, std::make_error_code(std::errc::address_in_use));
     path_.empty() ? reopen_port() : replace_socket_file();
     listening_ = true;
-    wait();
+    acceptor_.start(*watch_);
   }
 
  private:
@@ -151,29 +150,20 @@ class SystemPort final : public HeldPort {
     fail_to_listen(path_, cause);
   }
 
-  void wait() {
-    watch_->when(Watch::kReadable, [this] { accept_some(); });
-  }
-
-  void accept_some() {
-    if (!listening_) return;
-    const auto alive = watch_->lifetime().watch();
-    for (int count = 0; count < kAcceptsPerTurn; ++count) {
-      sockaddr_in6 caller{};
-      socklen_t size = sizeof caller;
-      const int opened = accept4(watch_->descriptor(), reinterpret_cast<sockaddr*>(&caller), &size,
-                                 SOCK_NONBLOCK | SOCK_CLOEXEC);
-      if (opened < 0 && errno == EAGAIN) break;
-      if (opened < 0 && errno == ECONNABORTED) continue;
-      if (opened < 0) return pause_.start(100ms, [this] { accept_some(); });
-      accepted_(adopt_accepted(loop_, opened, endpoint_of(caller).value_or(Endpoint{})));
-      if (alive.expired()) return;
-    }
-    wait();
+  Acceptor::Outcome accept_one() {
+    using enum Acceptor::Outcome;
+    sockaddr_in6 caller{};
+    socklen_t size = sizeof caller;
+    const int opened = accept4(watch_->descriptor(), reinterpret_cast<sockaddr*>(&caller), &size,
+                               SOCK_NONBLOCK | SOCK_CLOEXEC);
+    if (opened < 0 && errno == EAGAIN) return kNoneLeft;
+    if (opened < 0) return errno == ECONNABORTED ? kGoOn : kFailed;
+    accepted_(adopt_accepted(loop_, opened, endpoint_of(caller).value_or(Endpoint{})));
+    return kGoOn;
   }
 
   SystemLoop& loop_;
-  Timer pause_{loop_};
+  Acceptor acceptor_{loop_, [this] { return accept_one(); }};
   Callback<std::unique_ptr<Socket>> accepted_;
   std::optional<Watch> watch_;
   // Empty for TCP.

@@ -23,8 +23,7 @@ namespace {
 constexpr int kEthernetMtu = 1500;
 // IPv6's least packet of 1,280 bytes, less its header and TCP's.
 constexpr int kSafeSegment = 1220;
-// With nine probes, an idle peer that has vanished is given up after 85 s.
-constexpr std::chrono::seconds kIdleBeforeProbes = 40s;
+// With kIdleBeforeProbes, an idle peer that has vanished is given up after 85 s.
 constexpr int kProbes = 9;
 // The same while bytes are owed. TCP_USER_TIMEOUT would also cut a reader that has only paused.
 constexpr Duration kLongestSilence = 80s;

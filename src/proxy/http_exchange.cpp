@@ -6,7 +6,9 @@
 #include <utility>
 
 #include "base/backoff.h"
+#include "base/polling.h"
 #include "proxy/error_page.h"
+#include "session/watchdog.h"
 
 namespace lh {
 namespace {
@@ -15,8 +17,6 @@ using Next = HttpMessage::Next;
 using Stage = HttpMessage::Stage;
 
 constexpr std::size_t kMostAtOnce = std::size_t{64} << 10;
-// A service's end can wait behind its other streams, or for a new path, which takes under this.
-constexpr Duration kLatestEnd = 1min;
 constexpr long kMostUnreadBodies = 4096;
 constexpr unsigned kSwitchingProtocols = 101;
 constexpr unsigned kFirstNonSuccess = 300;
@@ -56,9 +56,9 @@ HttpExchange::~HttpExchange() {
 // after a success, only a reset can say that the rest of the request was lost.
 void HttpExchange::leave_application() {
   if (request_is_cut_ || request_.stage() == Stage::kMalformed) return;
-  if (keeping_) return release(reuse_.keep);
-  const bool is_refused =
-      shut_ && response_.stage() == Stage::kComplete && response_.status() >= kFirstNonSuccess;
+  if (output_ == Output::kKept) return release(reuse_.keep);
+  const bool is_refused = output_ != Output::kOpen && response_.stage() == Stage::kComplete &&
+                          response_.status() >= kFirstNonSuccess;
   const bool has_left = request_.stage() == Stage::kComplete && to_service_.empty();
   if (has_body_ && !has_left && !if_unanswered_.empty() && response_.stage() != Stage::kMalformed)
     if_unanswered_ = copy_of(bytes_of(incomplete_response(request_.method())));
@@ -83,7 +83,7 @@ Transfer HttpExchange::read(MutableBytes into) {
     return {Transfer::kFailed};
   }
   if (to_service_.size() > request_.unjudged()) return pass_on(into);
-  if (keeping_) return {Transfer::kEnded};
+  if (output_ == Output::kKept) return {Transfer::kEnded};
   const Transfer got = application_->read(into);
   if (websocket_) return got;
   request_is_cut_ = got.status == Transfer::kEnded && request_.stage() != Stage::kComplete;
@@ -120,7 +120,8 @@ Transfer HttpExchange::write(ByteSpan bytes) {
     has_answered_ = response_.stage() != Stage::kHead;
     if (has_answered_) if_unanswered_.clear();
   }
-  if (response_.stage() == Stage::kComplete && !websocket_ && !shut_) end_response();
+  if (response_.stage() == Stage::kComplete && !websocket_ && output_ == Output::kOpen)
+    end_response();
   const std::size_t size = std::min(taken_, bytes.size());
   taken_ -= size;
   return {Transfer::kDone, size};
@@ -161,7 +162,7 @@ Next HttpExchange::after_response() const {
 
 void HttpExchange::end_response() {
   if (!reuse_.keep) return shut_down_writing();
-  shut_ = keeping_ = true;
+  output_ = Output::kKept;
   timer_.emplace(*reuse_.scheduler);
   // Its next request, or its close, brings the acknowledgement that its kernel has put off.
   application_->when_readable([this] { await_delivery(); });
@@ -172,8 +173,10 @@ void HttpExchange::end_response() {
 
 // Its file must not wait for a service that never closes.
 void HttpExchange::dismiss_if_over() {
-  if (!has_hung_up_ || !shut_ || response_.stage() != Stage::kComplete || !reuse_.dismiss) return;
-  keeping_ = true;
+  if (!has_hung_up_ || output_ == Output::kOpen || response_.stage() != Stage::kComplete ||
+      !reuse_.dismiss)
+    return;
+  output_ = Output::kKept;
   reuse_.keep = reuse_.dismiss;
   timer_.emplace(*reuse_.scheduler).start(0s, [this] { await_delivery(); });
 }
@@ -197,7 +200,8 @@ void HttpExchange::give_back() {
     timer_->stop();
     hold(reuse_.unread_body.lock());
   } else {
-    timer_->start(kLatestEnd, [this] { on_reset_(); });
+    // The service's end can wait behind its other streams, or for a new path.
+    timer_->start(session::kPastResuming, [this] { on_reset_(); });
   }
   release(reuse_.keep);
   on_news();
@@ -220,7 +224,8 @@ Delivery HttpExchange::delivery() const {
 }
 
 void HttpExchange::shut_down_writing() {
-  if (std::exchange(shut_, true)) return;
+  if (output_ != Output::kOpen) return;
+  output_ = Output::kShut;
   response_.take_end();
   if (response_.stage() == Stage::kComplete) {
     application_->shut_down_writing();
@@ -235,7 +240,7 @@ void HttpExchange::when_reset(Task task) {
 }
 
 void HttpExchange::finish() {
-  if (!keeping_ && response_.stage() == Stage::kComplete) application_->finish();
+  if (output_ != Output::kKept && response_.stage() == Stage::kComplete) application_->finish();
 }
 
 }  // namespace lh

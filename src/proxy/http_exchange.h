@@ -39,6 +39,14 @@ class HttpExchange final : public Pipe {
   std::optional<BrowserHeaders> browser;
 
  private:
+  enum class Output : std::uint8_t {
+    kOpen,
+    kShut,
+    // The whole response has been written, and the connection goes back to the proxy. To the
+    // stream, the application has closed cleanly.
+    kKept,
+  };
+
   Transfer pass_on(MutableBytes into);
   void take_request(ByteSpan bytes);
   void translate(ByteSpan rest);
@@ -69,15 +77,12 @@ class HttpExchange final : public Pipe {
   bool websocket_ = false;
   // Bytes that followed the request.
   bool has_dropped_ = false;
-  bool shut_ = false;
-  // The whole response has been written, and the connection goes back to the proxy. To the stream,
-  // the application has closed cleanly.
-  bool keeping_ = false;
+  Output output_ = Output::kOpen;
   bool has_hung_up_ = false;
   bool request_is_cut_ = false;
   Task on_readable_;
   Task on_reset_;
-  // While `keeping_`: for the next look at the delivery, and then for the service's end.
+  // While it is kept: for the next look at the delivery, and then for the service's end.
   std::optional<Timer> timer_;
   std::int64_t polls_ = 0;
 };

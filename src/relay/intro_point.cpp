@@ -18,6 +18,7 @@ IntroPoint::IntroPoint(Scheduler& scheduler, Random& random, const NodeId& self,
                  offload(std::move(work), lifetime_.guard(std::move(done)));
                }},
       seats_(commons_, self, std::move(directory), kMostRegistrations),
+      arrivals_(scheduler, kMostArrivals),
       leases_(scheduler, kMostRegistrations) {}
 
 void IntroPoint::handle(ByteSpan request, std::unique_ptr<Hop> hop) {
@@ -35,19 +36,14 @@ void IntroPoint::handle(ByteSpan request, std::unique_ptr<Hop> hop) {
 }
 
 void IntroPoint::attend(std::unique_ptr<Hop> host) {
-  if (arrivals_.size() >= kMostArrivals) arrivals_.erase(arrivals_.begin());
   const std::uint64_t serial = next_arrival_++;
-  const Task forget = [this, serial] { arrivals_.erase(serial); };
-  host->on_closed = forget;
+  host->on_closed = [this, serial] { arrivals_.take(serial); };
   host->on_message = [this, serial](ByteSpan message) {
-    const auto arrival = arrivals_.extract(serial);
-    enrol(message, std::move(arrival.mapped().hop),
-          commons_.scheduler.now() - arrival.mapped().since);
+    Arrival arrival = arrivals_.take(serial).value();
+    enrol(message, std::move(arrival.hop), commons_.scheduler.now() - arrival.since);
   };
   host->send({});
-  Arrival& arrival = arrivals_.try_emplace(serial, commons_.scheduler).first->second;
-  arrival.hop = std::move(host);
-  arrival.limit.start(kRegisterWithin, forget);
+  arrivals_.put(serial, {std::move(host), commons_.scheduler.now()}, kRegisterWithin);
 }
 
 void IntroPoint::enrol(ByteSpan message, std::unique_ptr<Hop> host, Duration round_trip) {

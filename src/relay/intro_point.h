@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/expiring.h"
 #include "relay/seat_point.h"
 
 namespace lh {
@@ -28,10 +29,8 @@ class IntroPoint {
  private:
   // A host's circuit, between its handshake and its registration.
   struct Arrival {
-    explicit Arrival(Scheduler& scheduler) : since(scheduler.now()), limit(scheduler) {}
     std::unique_ptr<Hop> hop;
     Time since;
-    Timer limit;
   };
 
   void attend(std::unique_ptr<Hop> host);
@@ -41,7 +40,7 @@ class IntroPoint {
   NodeId self_;
   IntroCommons commons_;
   SeatPoint seats_;
-  std::map<std::uint64_t, Arrival> arrivals_;
+  Expiring<std::uint64_t, Arrival> arrivals_;
   std::uint64_t next_arrival_ = 0;
   HashMap<wire::IntroToken, std::unique_ptr<IntroQueue>> queues_;
   IntroLeases leases_;

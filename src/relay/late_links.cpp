@@ -5,7 +5,6 @@ namespace {
 
 // For a handshake's work, and a timer's or a processor's jitter.
 constexpr Duration kSlack = 20ms;
-constexpr Duration kLagging = 40ms;
 constexpr Duration kLimitedFor = 10s;
 constexpr int kSamplesRemembered = 32;
 // So that one slow neighbour says little of the rest.
@@ -19,9 +18,7 @@ constexpr int kRoundTripsInDial = 2;
 
 }  // namespace
 
-bool LateLinks::lags() const {
-  return links_.known_lag() > kLagging || scheduler_.now() < limited_until_;
-}
+bool LateLinks::lags() const { return links_.lags() || scheduler_.now() < limited_until_; }
 
 void LateLinks::note_backlog(const Channel& channel) {
   if (channel.link_delay() > kSlack) limited_until_ = scheduler_.now() + kLimitedFor;

@@ -12,7 +12,6 @@ constexpr Duration kFirstStepWithin = 1s;
 TrunkTable::Entry::Entry(Scheduler& scheduler, std::unique_ptr<LastHop> end, const Secret& seed)
     : hop(std::move(end)),
       chain(seed, static_cast<std::uint8_t>(hop->position())),
-      limit(scheduler),
       pulse(scheduler) {}
 
 void TrunkTable::add(std::unique_ptr<LastHop> hop, ByteSpan reply) {
@@ -20,13 +19,12 @@ void TrunkTable::add(std::unique_ptr<LastHop> hop, ByteSpan reply) {
   if (!seed) return;
   auto made = std::make_unique<Entry>(scheduler_, std::move(hop), *seed);
   Entry& trunk = *made;
-  const auto end = [this, id = trunk.chain.id()] { trunks_.erase(id); };
+  const auto end = [this, id = trunk.chain.id()] { trunks_.take(id); };
   trunk.hop->on_message = [this, &trunk, end](ByteSpan message) {
     if (!hear(trunk, message)) end();
   };
   trunk.hop->on_closed = end;
-  trunk.limit.start(wire::kLongestTrunk, end);
-  trunks_.try_emplace(trunk.chain.id(), std::move(made));
+  trunks_.put(trunk.chain.id(), std::move(made), wire::kLongestTrunk);
 }
 
 bool TrunkTable::hear(Entry& trunk, ByteSpan message) {
@@ -48,18 +46,18 @@ bool TrunkTable::hear(Entry& trunk, ByteSpan message) {
 }
 
 bool TrunkTable::turns_away(const TrunkId& id) {
-  const auto found = trunks_.find(id);
-  return found != trunks_.end() &&
-         scheduler_.now() < std::exchange(found->second->turns_away_until, Time::min());
+  const auto* found = trunks_.find(id);
+  return found != nullptr &&
+         scheduler_.now() < std::exchange((*found)->turns_away_until, Time::min());
 }
 
 bool TrunkTable::charge(const TrunkId& id, const std::optional<wire::Pass>& pass) {
   // It may have ended since the fork's first cell.
-  const auto found = trunks_.find(id);
-  if (found == trunks_.end()) return false;
-  Entry& trunk = *found->second;
+  const auto* found = trunks_.find(id);
+  if (found == nullptr) return false;
+  Entry& trunk = **found;
   const auto result = trunk.account.charge(terms_(trunk.hop->channel()), pass, scheduler_.now());
-  if (result == Account::Result::kForged) trunks_.erase(id);
+  if (result == Account::Result::kForged) trunks_.take(id);
   return result == Account::Result::kPaid;
 }
 
@@ -81,12 +79,12 @@ void TrunkTable::pulse(Entry& trunk) {
 
 // An origin is known only by its link, while two relays may have a second one.
 TrunkTable::Entry* TrunkTable::find(const TrunkId& id, const Channel& from) {
-  const auto found = trunks_.find(id);
-  if (found == trunks_.end()) return nullptr;
-  const LastHop& hop = *found->second->hop;
+  const auto* found = trunks_.find(id);
+  if (found == nullptr) return nullptr;
+  const LastHop& hop = *(*found)->hop;
   const bool same = hop.position() == 0 ? hop.channel().link() == from.link()
                                         : hop.channel().peer() == from.peer();
-  return same ? found->second.get() : nullptr;
+  return same ? found->get() : nullptr;
 }
 
 std::optional<ForkKeys> TrunkTable::take_step(const wire::ForkStep& head, const Channel& from) {
@@ -94,7 +92,7 @@ std::optional<ForkKeys> TrunkTable::take_step(const wire::ForkStep& head, const 
   if (trunk == nullptr) return std::nullopt;
   auto keys = head.position == trunk->chain.position() ? trunk->chain.take(head.step, head.salt)
                                                        : std::nullopt;
-  if (!keys) trunks_.erase(head.trunk);
+  if (!keys) trunks_.take(head.trunk);
   return keys;
 }
 
@@ -103,7 +101,7 @@ std::optional<wire::ForkRequest> TrunkTable::open(const wire::CircuitFork& fork,
   const auto plain = keys.open_request(fork.sealed);
   auto request = plain ? wire::decode_padded<wire::ForkRequest>(*plain) : std::nullopt;
   if (request && wire::position_of(request->next) == fork.head.position + 1U) return request;
-  if (find(fork.head.trunk, from) != nullptr) trunks_.erase(fork.head.trunk);
+  if (find(fork.head.trunk, from) != nullptr) trunks_.take(fork.head.trunk);
   return std::nullopt;
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/hash_map.h"
+#include "base/expiring.h"
 #include "base/random.h"
 #include "relay/account.h"
 #include "relay/last_hop.h"
@@ -42,7 +42,6 @@ class TrunkTable {
     Entry(Scheduler& scheduler, std::unique_ptr<LastHop> end, const Secret& seed);
     std::unique_ptr<LastHop> hop;
     ForkChain chain;
-    Timer limit;
     Timer pulse;
     Account account{chain.id()};
     Time turns_away_until = Time::min();
@@ -57,7 +56,7 @@ class TrunkTable {
   const Queue queue_;
   const Terms terms_;
   Random random_;
-  HashMap<TrunkId, std::unique_ptr<Entry>> trunks_;
+  Expiring<TrunkId, std::unique_ptr<Entry>> trunks_{scheduler_, SIZE_MAX};
 };
 
 }  // namespace lh

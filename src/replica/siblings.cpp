@@ -113,7 +113,7 @@ void Siblings::review() {
   membership_.drop_expired(origin_.roster().now());
   const auto& siblings = membership_.siblings();
   std::erase_if(contacts_, [&](const auto& held) { return !siblings.contains(held.first); });
-  renew_lease();
+  const bool is_renewing = renew_lease();
   if (!membership_.wants_lookup() && !is_lookup_needed()) {
     lookup_timer_.stop();
     lookup_turn_.reset();
@@ -135,6 +135,7 @@ void Siblings::review() {
   seek_confirmations();
 
   Time wake = waiters_.empty() ? Time::max() : now() + kStoreGap;
+  if (is_renewing) wake = std::min(wake, now() + kLease / 12);
   if (!online()) {
     if (started_ && (membership_.wants_lookup() || !siblings.empty()))
       wake = std::min(wake, now() + kRetryGap);
@@ -183,19 +184,17 @@ bool Siblings::holds_lease() {
   return lease_start() > now() - kLease;
 }
 
-void Siblings::renew_lease() {
+bool Siblings::renew_lease() {
   lease_wants_lookup_ = false;
-  if (!keeps_lease() || membership_.siblings().empty()) return;
-  if (!renewal_.running()) renewal_.start(kLease / 12, [this] { review(); });
+  if (!keeps_lease() || membership_.siblings().empty()) return false;
   for (const auto& [id, sibling] : membership_.siblings()) {
     const Time synced = synced_with(id);
     if (synced > now() - kLease / 2) continue;
-    if (contacts_[id].unanswered) {
-      lease_wants_lookup_ = true;
-    } else {
-      check(id, synced > now() - kLease ? Kind::kRoutine : Kind::kUrgent);
-    }
+    const bool is_unanswered = contacts_[id].unanswered;
+    lease_wants_lookup_ |= is_unanswered;
+    if (!is_unanswered) check(id, synced > now() - kLease ? Kind::kRoutine : Kind::kUrgent);
   }
+  return true;
 }
 
 void Siblings::look_up() {

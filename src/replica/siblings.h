@@ -89,7 +89,8 @@ class Siblings {
   Time synced_with(const InstanceId& id) const;
   Time lease_start() const;
   bool keeps_lease() const;
-  void renew_lease();
+  // False if it needs none.
+  bool renew_lease();
   void look_up();
   void end_lookup(bool learned);
   void check(const InstanceId& id, Kind kind);
@@ -145,7 +146,6 @@ class Siblings {
     std::shared_ptr<WatchPace::Watcher> watcher;
     std::unique_ptr<Knocker> knocker;
   } original_{Timer(origin_.loop())};
-  Timer renewal_{origin_.loop()};
   Timer review_;
 };
 

@@ -8,16 +8,15 @@
 
 #include <csignal>
 #include <fstream>
-#include <thread>
 
 #include "base/error.h"
 #include "base/log.h"
 #include "sandbox/enclosure.h"
+#include "system/wait_until.h"
 
 namespace lh {
 namespace {
 
-constexpr Duration kTimeToStop = 5s;
 constexpr int kCannotRun = 127;
 
 int status_in(const siginfo_t& info) {
@@ -124,11 +123,8 @@ Child::Child(Options options)
 // It is collected last, so that its id cannot go to another process before the signals.
 Child::~Child() {
   if (kind_ == Kind::kDetached) return;
-  constexpr Duration kPause = 10ms;
   signal(SIGTERM);
-  for (Duration left = kTimeToStop; left > 0s && !exit_status(); left -= kPause) {
-    std::this_thread::sleep_for(kPause);
-  }
+  wait_until(kTimeToStop, [this] { return exit_status().has_value(); });
   if (kind_ == Kind::kBackground) {
     signal(SIGQUIT);
     siginfo_t ignored{};

@@ -10,6 +10,9 @@ namespace lh {
 
 class Enclosure;
 
+// Between SIGTERM and SIGKILL.
+inline constexpr Duration kTimeToStop = 5s;
+
 // In a new process that has not yet run its program: logs the failure, with errno, and ends.
 [[noreturn]] void abandon_child(std::string_view what, int status = 1);
 // Does so unless `done`, saying that it cannot do `what`.

@@ -16,7 +16,6 @@
 
 #include <csignal>
 #include <fstream>
-#include <thread>
 
 #include "base/error.h"
 #include "door/addresses.h"
@@ -24,11 +23,11 @@
 #include "sandbox/child.h"
 #include "sandbox/socket_families.h"
 #include "system/descriptor_passing.h"
+#include "system/wait_until.h"
 
 namespace lh {
 namespace {
 
-constexpr Duration kTimeToStop = 5s;
 constexpr std::string_view kNotConfined = "the program cannot be confined, so it was not started";
 
 // The users come first, since they give the right to join the others.
@@ -103,12 +102,9 @@ bool signal_neighbours(int number) {
 }
 
 void end_neighbours() {
-  constexpr Duration kPause = 20ms;
-  bool found = signal_neighbours(SIGTERM);
-  for (Duration waited{}; found && waited < 2 * kTimeToStop; waited += kPause) {
-    std::this_thread::sleep_for(kPause);
-    found = signal_neighbours(waited < kTimeToStop ? 0 : SIGKILL);
-  }
+  if (!signal_neighbours(SIGTERM)) return;
+  if (wait_until(kTimeToStop, [] { return !signal_neighbours(0); })) return;
+  wait_until(kTimeToStop, [] { return !signal_neighbours(SIGKILL); });
 }
 
 // It ends when the channel does, and not with a Ctrl-C that the program inside may outlive.

@@ -5,6 +5,7 @@
 #include <sys/socket.h>
 
 #include "base/backoff.h"
+#include "base/polling.h"
 #include "linux/local_readers.h"
 #include "linux/system_socket.h"
 #include "session/stream_states.h"

@@ -112,7 +112,7 @@ class ProgramStreams::ProgramPipe final : public Pipe {
     if (request_ && last.losses == 0) std::erase(streams_.crossed_, request_);
     if (last.losses == 0 && last.doubts.empty()) return;
     // The program may be told. But after the service's end, it sees that end and never the reset.
-    if (!sending_.has_ended() && !streams_.program_ended_ && is_open()) {
+    if (!sending_.has_ended() && streams_.stage_ == Stage::kRunning && is_open()) {
       streams_.past_.add(last.losses > 0 ? doubt(kToldLoss) : last);
       return;
     }
@@ -139,7 +139,7 @@ class ProgramStreams::ProgramPipe final : public Pipe {
   }
   Transfer write(ByteSpan bytes) override {
     answered_ = taken_;
-    is_tls_ |= said_hello_ && begins_record(bytes, kHandshake);
+    if (tls_ == Tls::kOffered && begins_record(bytes, kHandshake)) tls_ = Tls::kAgreed;
     return is_deaf() ? Transfer{Transfer::kFailed} : socket_->write(bytes);
   }
   void when_readable(Task task) override {
@@ -207,7 +207,7 @@ class ProgramStreams::ProgramPipe final : public Pipe {
   }
   // A receipt waits behind whatever a leftover process does not read.
   void limit_stall() {
-    if (!streams_.program_ended_ || !writer_) return;
+    if (streams_.stage_ == Stage::kRunning || !writer_) return;
     stall_.start(kLongestQuiet, [this] {
       sending_.take_reset();
       wake_soon();
@@ -242,8 +242,9 @@ class ProgramStreams::ProgramPipe final : public Pipe {
     std::ranges::copy(alert_, into.begin());
     const ByteSpan bytes = into.first(alert_.size() + got.size);
     // Plain bytes may come just before it, as they do in MySQL's protocol.
-    said_hello_ = said_hello_ || text_of(bytes).find("\x16\x03") != std::string_view::npos;
-    alert_ = copy_of(bytes.last(is_tls_ ? final_alert(bytes) : 0));
+    if (tls_ == Tls::kNone && text_of(bytes).find("\x16\x03") != std::string_view::npos)
+      tls_ = Tls::kOffered;
+    alert_ = copy_of(bytes.last(tls_ == Tls::kAgreed ? final_alert(bytes) : 0));
     if (bytes.size() > alert_.size()) note_request(bytes.first(bytes.size() - alert_.size()));
     taken_ += got.size;
     // If more follows an alert, it was data.
@@ -256,7 +257,7 @@ class ProgramStreams::ProgramPipe final : public Pipe {
 
   void note_ending(Transfer::Status status) {
     if (status == Transfer::kWouldBlock) {
-      if (!streams_.cut_off_ && !is_deaf()) return;
+      if (streams_.stage_ != Stage::kCutOff && !is_deaf()) return;
       written_ = 0;
     }
     status == Transfer::kEnded ? receiving_.take_end() : receiving_.take_reset();
@@ -322,9 +323,8 @@ class ProgramStreams::ProgramPipe final : public Pipe {
   std::optional<std::uint64_t> written_;
   // It closed with SO_LINGER 0, which wipes that count.
   bool abort_may_have_dropped_ = false;
-  // The program has begun a TLS handshake, and the service has joined in.
-  bool said_hello_ = false;
-  bool is_tls_ = false;
+  // The program begins a TLS handshake, and the service joins in.
+  enum class Tls : std::uint8_t { kNone, kOffered, kAgreed } tls_ = Tls::kNone;
   Bytes alert_;
   std::shared_ptr<Request> request_;
   Task reader_;
@@ -387,12 +387,12 @@ bool ProgramStreams::note_repeat(const Request& repeat) {
 }
 
 void ProgramStreams::program_ended() {
-  program_ended_ = true;
+  stage_ = Stage::kProgramEnded;
   for (const auto& [key, pipe] : pipes_) pipe->limit_stall();
 }
 
 void ProgramStreams::cut_off() {
-  cut_off_ = true;
+  stage_ = Stage::kCutOff;
   for (const auto& [key, pipe] : pipes_) pipe->wake_soon();
 }
 

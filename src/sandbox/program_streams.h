@@ -10,7 +10,7 @@
 
 namespace lh {
 
-// For a quiet connection that something which the program left behind keeps open.
+// How long a connection that moves nothing is waited for, once the program has ended.
 inline constexpr Duration kLongestQuiet = 60s;
 
 // Keeps account of the connections that the programs in an Enclosure make to services. One is lost
@@ -56,8 +56,7 @@ class ProgramStreams {
   // The last few that met a service's end.
   std::deque<std::shared_ptr<Request>> crossed_;
   Verdict past_;
-  bool program_ended_ = false;
-  bool cut_off_ = false;
+  enum class Stage : std::uint8_t { kRunning, kProgramEnded, kCutOff } stage_ = Stage::kRunning;
 };
 
 }  // namespace lh

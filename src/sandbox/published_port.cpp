@@ -4,20 +4,19 @@
 
 #include "base/error.h"
 #include "base/log.h"
+#include "base/polling.h"
 #include "door/addresses.h"
 #include "linux/raw_address.h"
 #include "linux/system_socket.h"
 #include "sandbox/furnishing.h"
 #include "sandbox/host_pipe.h"
+#include "sandbox/program_streams.h"
 
 namespace lh {
 namespace {
 
 constexpr Duration kLookEvery = 100ms;
-constexpr Duration kLookForRoomEvery = 5ms;
 constexpr std::uint16_t kFirstSourcePort = 32768;
-// Or any visitor could keep a server that has ended from being started again.
-constexpr Duration kLongestStall = 60s;
 // For the kernel to give up all that the program left in a socket.
 constexpr int kMostLooksForEnd = 20;
 
@@ -27,6 +26,8 @@ struct PublishedPort::Visit {
   std::array<OpenFiles::Lease, 2> files;
   std::unique_ptr<Socket> host;
   Endpoint source;
+  // While the program has no room for it.
+  PollPauses pauses;
   std::unique_ptr<Socket> dialling;
   std::optional<Pump> pump;
   // Once the program has ended: how far its answer had got, and since when.
@@ -60,7 +61,8 @@ Outflow PublishedPort::wind_up() {
     if (std::exchange(visit.taken, taken) != taken || sending != Outflow::kAwaitsReader) {
       visit.stalled_since = loop_.now();
     }
-    if (!visit.is_kept && loop_.now() - visit.stalled_since > kLongestStall) keep_for_client(visit);
+    // Or any visitor could keep a server that has ended from being started again.
+    if (!visit.is_kept && loop_.now() - visit.stalled_since > kLongestQuiet) keep_for_client(visit);
     const bool dropped = !visit.is_kept && visit.looks_for_end > kMostLooksForEnd;
     if (!dropped && !visit.is_kept) all = std::max(all, sending);
     dropped_any_ |= dropped;
@@ -143,7 +145,7 @@ void PublishedPort::dial_next() {
   // A new one each time, since the last may lead to a worker that is stuck.
   source.port = kFirstSourcePort + random_.below(UINT16_MAX - kFirstSourcePort);
   if (is_backlog_full(diagnostics_.get(), inside_, source)) {
-    return next_dial_.start(kLookForRoomEvery, [this] { dial_next(); });
+    return next_dial_.start(visit.pauses.next(), [this] { dial_next(); });
   }
   const int opened = enclosure_.open_socket(inside_.is_v4() ? AF_INET : AF_INET6, SOCK_STREAM);
   if (!inside_.is_v4()) set_option(opened, IPPROTO_IP, IP_FREEBIND, 1);
@@ -157,7 +159,7 @@ void PublishedPort::join(std::error_code error) {
   const auto place = waiting_.begin();
   if (error == std::errc::address_in_use) {
     place->dialling.reset();
-    return next_dial_.start(kLookForRoomEvery, [this] { dial_next(); });
+    return next_dial_.start(place->pauses.next(), [this] { dial_next(); });
   }
   if (error) {
     waiting_.erase(place);

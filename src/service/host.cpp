@@ -14,11 +14,7 @@ namespace lh {
 namespace {
 
 constexpr Duration kDrainPoll = 20ms;
-// For goodbyes to leave. A client that gets none tries to resume for 45 s.
-constexpr Duration kLastWords = 250ms;
 constexpr Duration kReminderGap = 12h;
-constexpr Duration kLongestWrite = 30s;
-constexpr Duration kLongestWriteForEach = 50ms;
 constexpr Duration kPulseGap = 1s;
 // A pulse that is this late shows that the process was frozen, or the machine asleep.
 constexpr Duration kShortStall = 1s;
@@ -236,7 +232,7 @@ void Host::off_loop(const Task& work, std::size_t services, const Task& then,
       failed(error.what());
     }
   };
-  const Duration limit = kLongestWrite + kLongestWriteForEach * static_cast<int>(services);
+  const Duration limit = kDiskHungAfter + kTimeForKeys * static_cast<int>(services);
   run_on_disk(origin_.loop(), work, within(origin_.loop(), limit, lifetime_.guard(ended)));
 }
 

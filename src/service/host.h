@@ -14,6 +14,9 @@ inline constexpr std::string_view kLentMeanwhile = "another process is taking th
 // The daemon that carries services, from none to thousands. It may start before the network exists.
 class Host {
  public:
+  // At most, to read one service's keys or to make them.
+  static constexpr Duration kTimeForKeys = 50ms;
+
   struct Options {
     NetworkFile network;
     // If empty, nothing is stored, and services come only by `carry`.

@@ -4,6 +4,7 @@
 #include "backend/health_probe.h"
 #include "crypto/client_key_text.h"
 #include "directory/any_key.h"
+#include "session/watchdog.h"
 
 namespace lh {
 namespace {
@@ -183,7 +184,7 @@ OpenFiles::Lease Sessions::take_room(Offer& offer, bool awaited, bool is_first) 
 
 void Sessions::expect(const Promise& promise) {
   const wire::SessionId& id = promise.greeting.ticket.id;
-  promises_.put(id, promise, kPromiseLife);
+  promises_.put(id, promise, session::kPastResuming);
   if (promise.greeting.verdict == wire::Greeted::kPortOpen) reserve(id, promise.port);
   if (commons_.cap) commons_.cap->admit();
 }
@@ -196,7 +197,7 @@ void Sessions::note_greeting(const wire::SessionId& id, const Digest& transcript
   };
   if (auto promise = promises_.take(id)) {
     add(promise->greetings);
-    promises_.put(id, std::move(*promise), kPromiseLife);
+    promises_.put(id, std::move(*promise), session::kPastResuming);
   } else if (HostTunnel* tunnel = find(id)) {
     add(tunnel->prover.greetings);
   }

@@ -125,8 +125,6 @@ class Sessions {
   Callback<> on_health;
 
  private:
-  // Longer than a client tries to resume.
-  static constexpr Duration kPromiseLife = 60s;
   static constexpr std::size_t kMostPromises = 65536;
 
   struct Offer {

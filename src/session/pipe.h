@@ -7,9 +7,8 @@ namespace lh {
 // How long an end or a reset waits for word that the bytes before it have been read.
 inline constexpr Duration kLastBytesPatience = 2s;
 
-// The kernel has no event for an acknowledgement or a read, so it is asked, ever more seldom.
-inline constexpr Duration kFirstPoll = 1ms;
-inline constexpr Duration kSlowestPoll = 250ms;
+// For a node's last receipts, resets and goodbyes to leave. A peer that gets none tries to resume.
+inline constexpr Duration kLastWords = 250ms;
 
 // What a Splice needs of each of its sides. Offsets are as in Confirmed.
 class StreamSide {

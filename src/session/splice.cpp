@@ -1,6 +1,7 @@
 #include "session/splice.h"
 
 #include "base/backoff.h"
+#include "base/polling.h"
 
 namespace lh {
 namespace {
@@ -96,6 +97,7 @@ Splice::Outcome Splice::settle() {
   for (const End end : {kNear, kFar}) {
     if (is_broken(end) && reset_is_due(end)) return Outcome::kReset;
   }
+  // The kernel has no event for an acknowledgement or a read, so it is asked, ever more seldom.
   if (!next_poll_.running() && needs_polling()) {
     next_poll_.start(doubled(kFirstPoll, polls_++, kSlowestPoll), wake_);
   }

@@ -11,6 +11,8 @@ namespace lh::session {
 enum class Side { kClient, kHost };
 
 inline constexpr Duration kResumeWithin = 45s;
+// For whatever must outlast those tries.
+inline constexpr Duration kPastResuming = 60s;
 // A hostile service can break one path after another, to see many of a client's circuits. So a
 // client asks for this many in a row, and then for one in each gap.
 inline constexpr int kQuickResumes = 12;

@@ -45,6 +45,9 @@ class Poller {
   LocalReaders& local_readers();
 
  private:
+  // The clock of a wait stops during suspend. On Linux an idle loop sets an alarm instead.
+  static constexpr Duration kLongestSleep = 5s;
+
   struct State;
   SystemLoop& loop_;
   std::unique_ptr<State> state_;

@@ -5,6 +5,9 @@
 // What a SystemLoop's sockets can do beyond Socket and Listener.
 namespace lh {
 
+// For Socket::reset_if_peer_vanishes. An idle peer is given up after 85 s, or on Windows 90 s.
+inline constexpr std::chrono::seconds kIdleBeforeProbes = 40s;
+
 // A listener that can refuse callers for a while, and keep other users from taking its address.
 class HeldPort : public Listener::Port {
  public:

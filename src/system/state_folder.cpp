@@ -3,10 +3,10 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <thread>
 
 #include "base/error.h"
 #include "system/folder_owner.h"
+#include "system/wait_until.h"
 
 namespace lh {
 namespace {
@@ -18,14 +18,12 @@ constexpr Duration kDyingTime = 1s;
 }  // namespace
 
 FolderLock::FolderLock(const Path& folder, Duration patience) {
-  constexpr Duration kPause = 20ms;
-  for (; patience >= 0s; patience -= kPause) {
-    if (auto lock = try_to_take(folder)) {
-      descriptor_ = std::move(lock->descriptor_);
-      return;
-    }
-    if (patience >= kPause) std::this_thread::sleep_for(kPause);
-  }
+  const auto take = [&] {
+    auto lock = try_to_take(folder);
+    if (lock) descriptor_ = std::move(lock->descriptor_);
+    return lock.has_value();
+  };
+  if (wait_until(patience, take)) return;
   throw FolderInUse(fmt::format("cannot use {}: it is in use by another process", folder.string()));
 }
 

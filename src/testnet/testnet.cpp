@@ -4,7 +4,6 @@
 
 #include <fstream>
 #include <nlohmann/json.hpp>
-#include <thread>
 
 #include "authority/authority.h"
 #include "base/error.h"
@@ -14,6 +13,7 @@
 #include "crypto/key_file.h"
 #include "relay/relay.h"
 #include "system/system_loop.h"
+#include "system/wait_until.h"
 #include "wire/stored.h"
 
 namespace lh {
@@ -24,7 +24,6 @@ using Clock = std::chrono::steady_clock;
 
 constexpr Duration kLongestStart = 120s;
 constexpr Duration kLongestStop = 20s;
-constexpr Duration kPollPause = 25ms;
 constexpr std::size_t kLastPort = 65535;
 constexpr std::array kEntries{"testnet", "network.toml", "nodes", "spare-keys"};
 
@@ -79,9 +78,9 @@ void hold_signals() {
   pthread_sigmask(SIG_BLOCK, &ending, nullptr);
 }
 
-void pause_or_give_up() {
+void pause_or_give_up(PollPauses& pauses) {
   const sigset_t ending = ending_signals();
-  const timespec pause{.tv_nsec = kPollPause.count()};
+  const timespec pause{.tv_nsec = pauses.next().count()};
   if (sigtimedwait(&ending, nullptr, &pause) > 0) throw Error("interrupted");
 }
 
@@ -177,10 +176,11 @@ void Testnet::down() {
   }
   const Time deadline = Clock::now() + kLongestStop;
   for (const Node& node : record_.nodes) {
-    while (node.process.alive() && Clock::now() < deadline) std::this_thread::sleep_for(kPollPause);
-    if (node.process.alive()) log::warning("{} did not stop when asked, and is killed", node.name);
+    const auto has_ended = [&] { return !node.process.alive(); };
+    if (!wait_until(deadline - Clock::now(), has_ended))
+      log::warning("{} did not stop when asked, and is killed", node.name);
     node.process.signal(SIGKILL);
-    while (node.process.alive()) std::this_thread::sleep_for(kPollPause);
+    wait_until(Duration::max(), has_ended);
   }
 }
 
@@ -254,6 +254,7 @@ void Testnet::launch(Node& node) {
 void Testnet::await(const std::vector<std::string>& names, bool usable) {
   const Time deadline = Clock::now() + kLongestStart;
   for (const std::string& name : names) {
+    PollPauses pauses;
     while (const auto why = not_ready(state_of(node(name)), usable)) {
       for (const std::string& other : names) {
         if (node(other).process.alive()) continue;
@@ -263,7 +264,7 @@ void Testnet::await(const std::vector<std::string>& names, bool usable) {
       if (Clock::now() > deadline) {
         throw Error(fmt::format("{} is not ready after {} s: {}", name, kLongestStart / 1s, *why));
       }
-      pause_or_give_up();
+      pause_or_give_up(pauses);
     }
   }
 }

@@ -5,12 +5,11 @@
 #include <fmt/core.h>
 #include <io.h>
 
-#include <thread>
-
 #include "base/error.h"
 #include "base/random.h"
 #include "system/state_folder.h"
 #include "system/this_process.h"
+#include "system/wait_until.h"
 #include "windows/users.h"
 
 namespace lh {
@@ -35,14 +34,12 @@ Handle open_file(const Path& path, DWORD access, DWORD how, DWORD flags = 0) {
 // Each returns ERROR_SUCCESS, or why not.
 template <class Call>
 DWORD patiently(const Call& call) {
-  constexpr Duration kPause = 20ms;
-  for (Duration waited{}; call() == 0; waited += kPause) {
-    const DWORD code = GetLastError();
-    const bool held = code == ERROR_SHARING_VIOLATION || code == ERROR_ACCESS_DENIED;
-    if (!held || waited >= kLongestHeld) return code;
-    std::this_thread::sleep_for(kPause);
-  }
-  return ERROR_SUCCESS;
+  DWORD code = ERROR_SUCCESS;
+  wait_until(kLongestHeld, [&] {
+    code = call() != 0 ? ERROR_SUCCESS : GetLastError();
+    return code != ERROR_SHARING_VIOLATION && code != ERROR_ACCESS_DENIED;
+  });
+  return code;
 }
 
 DWORD move_file(const Path& from, const Path& to, DWORD flags) {

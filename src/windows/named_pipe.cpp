@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/error.h"
+#include "base/polling.h"
 #include "base/random.h"
 #include "system/state_folder.h"
 #include "windows/users.h"
@@ -14,7 +15,6 @@ constexpr std::string_view kPrefix = R"(\\.\pipe\lanternhouse-)";
 constexpr DWORD kPipeSize = 64 << 10;
 // Only a read shows that the other end has gone, so it reads ahead.
 constexpr std::size_t kMostAhead = 256 << 10;
-constexpr Duration kRetryGap = 10ms;
 
 // One call at a time on a handle, which must outlive this. So must the call's buffer.
 class Overlapped {
@@ -123,7 +123,7 @@ class PipeSocket final : public Socket {
     pipe_ = owned(CreateFileW(wide(name).c_str(), GENERIC_READ | GENERIC_WRITE, 0, nullptr,
                               OPEN_EXISTING, kFlags, nullptr));
     if (!pipe_ && GetLastError() == ERROR_PIPE_BUSY)
-      return retry_.start(kRetryGap, [=, this] { open(note, done); });
+      return retry_.start(pauses_.next(), [=, this] { open(note, done); });
     if (!pipe_) return done(last_error());
     if (!is_own(pipe_.get())) return done(error_of(ERROR_FILE_NOT_FOUND));
     read_ahead();
@@ -159,6 +159,7 @@ class PipeSocket final : public Socket {
   }
 
   SystemLoop& loop_;
+  PollPauses pauses_;
   Timer retry_{loop_};
   Handle pipe_;
   std::array<char, 4096> block_{};
@@ -216,7 +217,8 @@ class PipePort final : public Listener::Port {
   // The next is made first, so that the name is never free.
   void accept() {
     Handle next = make_pipe(0);
-    if (!next) return pause_.start(kRetryGap, [this] { accept(); });
+    if (!next) return pause_.start(pauses_.next(), [this] { accept(); });
+    pauses_ = {};
     auto socket = std::make_unique<PipeSocket>(loop_, std::exchange(waiting_, std::move(next)));
     wait();
     accepted_(std::move(socket));
@@ -227,6 +229,7 @@ class PipePort final : public Listener::Port {
   const std::string name_ = fmt::format("{}{:016x}{:016x}", kPrefix, Random()(), Random()());
   Handle waiting_;
   Overlapped connecting_{loop_};
+  PollPauses pauses_;
   Timer pause_{loop_};
   Callback<std::unique_ptr<Socket>> accepted_;
 };

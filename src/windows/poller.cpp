@@ -14,8 +14,6 @@
 namespace lh {
 namespace {
 
-// The clock of a wait stops during suspend.
-constexpr Duration kLongestSleep = 5s;
 // libuv tells only a reader of a reset, so the sockets that nobody reads are asked this often.
 constexpr Duration kSweepGap = 100ms;
 

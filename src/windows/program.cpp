@@ -1,10 +1,10 @@
 #include "windows/program.h"
 
 #include <map>
-#include <thread>
 
 #include "base/error.h"
 #include "system/this_process.h"
+#include "system/wait_until.h"
 
 namespace lh {
 namespace {
@@ -128,10 +128,8 @@ Program::Program(const Options& options) : job_(options.is_detached ? nullptr : 
 
 Program::~Program() {
   if (!job_) return;
-  constexpr Duration kPause = 10ms;
   TerminateJobObject(job_.get(), 1);
-  for (Duration left = kTimeToGo; left > 0s && has_processes(job_.get()); left -= kPause)
-    std::this_thread::sleep_for(kPause);
+  wait_until(kTimeToGo, [this] { return !has_processes(job_.get()); });
 }
 
 std::optional<DWORD> Program::exit_status(Duration wait) const {

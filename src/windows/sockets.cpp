@@ -6,6 +6,7 @@
 #include <list>
 
 #include "base/error.h"
+#include "system/acceptor.h"
 #include "windows/named_pipe.h"
 #include "windows/tcp_table.h"
 #include "windows/winsock.h"
@@ -15,10 +16,7 @@
 namespace lh {
 namespace {
 
-constexpr int kAcceptsPerTurn = 64;
 constexpr Duration kLongestFirstWord = 100ms;
-// Windows probes ten times, so an idle peer that has vanished is given up after 90 s.
-constexpr std::chrono::seconds kIdleBeforeProbes = 40s;
 
 int size_of(ByteSpan bytes) {
   return static_cast<int>(std::min<std::size_t>(bytes.size(), INT_MAX));
@@ -172,7 +170,7 @@ class TcpPort final : public Listener::Port {
       const std::error_code cause = last_error();
       throw Error(fmt::format("cannot listen on {}: {}", address.to_string(), cause.message()));
     }
-    wait();
+    acceptor_.start(watch_);
   }
 
   Endpoint endpoint() const override {
@@ -180,10 +178,6 @@ class TcpPort final : public Listener::Port {
   }
 
  private:
-  void wait() {
-    watch_.when(Watch::kReadable, [this] { accept_some(); });
-  }
-
   // Wine knows who holds a socket only once they have used it. Nearly every caller speaks first.
   void await_first_word(std::unique_ptr<Socket> socket) {
     const auto caller = callers_.emplace(callers_.end(), std::move(socket), loop_);
@@ -197,19 +191,17 @@ class TcpPort final : public Listener::Port {
     caller->second.start(kLongestFirstWord, hand_over);
   }
 
-  void accept_some() {
-    for (int count = 0; count < kAcceptsPerTurn; ++count) {
-      const int opened = static_cast<int>(accept(watch_.descriptor(), nullptr, nullptr));
-      if (opened < 0 && WSAGetLastError() == WSAEWOULDBLOCK) break;
-      if (opened < 0 && WSAGetLastError() == WSAECONNRESET) continue;
-      if (opened < 0) return pause_.start(100ms, [this] { accept_some(); });
-      await_first_word(loop_.adopt(opened));
-    }
-    wait();
+  Acceptor::Outcome accept_one() {
+    using enum Acceptor::Outcome;
+    const int opened = static_cast<int>(accept(watch_.descriptor(), nullptr, nullptr));
+    if (opened < 0 && WSAGetLastError() == WSAEWOULDBLOCK) return kNoneLeft;
+    if (opened < 0) return WSAGetLastError() == WSAECONNRESET ? kGoOn : kFailed;
+    await_first_word(loop_.adopt(opened));
+    return kGoOn;
   }
 
   SystemLoop& loop_;
-  Timer pause_{loop_};
+  Acceptor acceptor_{loop_, [this] { return accept_one(); }};
   Watch watch_;
   std::list<std::pair<std::unique_ptr<Socket>, Timer>> callers_;
   Callback<std::unique_ptr<Socket>> accepted_;

@@ -1,12 +1,12 @@
 #include "access/transport_process.h"
 
 #include "base/error.h"
+#include "system/wait_until.h"
 #include "windows/program.h"
 
 namespace lh {
 namespace {
 
-constexpr Duration kKillAfter = 4s;
 constexpr DWORD kMostRead = 16 << 10;
 
 // The end to read, and the end to write.
@@ -52,9 +52,7 @@ TransportProcess::~TransportProcess() = default;
 
 // Nothing can wait for such a pipe without reading it.
 void TransportProcess::await_output(Duration longest) const {
-  constexpr Duration kPause = 10ms;
-  while (longest > 0s && waiting_in(state_->output) == 0 && !state_->program->exit_status(kPause))
-    longest -= kPause;
+  wait_until(longest, [this] { return waiting_in(state_->output) != 0 || has_ended(); });
 }
 
 std::string TransportProcess::read() const {

@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "base/log.h"
+#include "base/polling.h"
 #include "base/random.h"
 #include "crypto/text.h"
 #include "door/addresses.h"
@@ -16,8 +17,6 @@
 
 namespace lh {
 namespace {
-
-constexpr Duration kLookEvery = 100ms;
 
 // Firefox comes first, since it tells sites less about the machine. Edge is left out: it signs in
 // to the Windows account by itself, and reports through the system.
@@ -160,11 +159,12 @@ void Browser::run(const Endpoint& proxy, const Pages& pages, bool shows_its_erro
   } catch (const Error& error) {
     throw Error(fmt::format("{} {}", program_.string(), error.what()));
   }
+  PollPauses pauses;
   Timer next_look(loop_);
   const Task look = [&] {
-    browser->exit_status() ? loop_.stop() : next_look.start(kLookEvery, look);
+    browser->exit_status() ? loop_.stop() : next_look.start(pauses.next(), look);
   };
-  next_look.start(kLookEvery, look);
+  next_look.start(pauses.next(), look);
   loop_.run();
   if (const DWORD status = browser->exit_status().value_or(0); status != 0)
     throw Error(fmt::format("{} ended with status {}", program_.string(), status));

@@ -64,10 +64,10 @@ TEST_F(StreamGateTest, ItSaysWhenAStreamHasWaitedTooLong) {
   gate.on_stuck = [&] { ++stuck; };
   block();
   pipe = gate.guard(std::make_unique<Endless>());
-  scheduler.advance(StreamGate::kLongestWait);
+  scheduler.advance(session::kPastResuming);
   EXPECT_EQ(stuck, 0);
   block();
-  scheduler.advance(StreamGate::kLongestWait);
+  scheduler.advance(session::kPastResuming);
   EXPECT_EQ(stuck, 1);
 }
 

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <rapidcheck.h>
 
+#include "base/polling.h"
 #include "proxy/http_proxy.h"
 #include "support.h"
 #include "support/fake_pipe.h"
