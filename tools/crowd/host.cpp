@@ -78,6 +78,7 @@ class Landlord {
     guards_.mark();
     return {{"services", started_.size()},
             {"guards", guards},
+            {"vanguards", guards_.pins(Colour::kAmber)["vanguards"]},
             {"reachable", std::ranges::count_if(started_, reachable)},
             {"last_reachable_s", in_seconds(last_reachable_ - began_)},
             {"published", published_ - before},

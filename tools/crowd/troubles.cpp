@@ -33,6 +33,17 @@ Json GuardsUsed::all() const {
   return table;
 }
 
+Json GuardsUsed::pins(Colour colour) const {
+  const auto addresses = [this](const PinnedRelays& pinned) {
+    Json all = Json::array();
+    for (const auto& pin : pinned.pins) all.push_back(address_of(pin.id));
+    return all;
+  };
+  return {{"guards", addresses(origin_.pins().guards_of(colour))},
+          {"vanguards", addresses(origin_.pins().vanguards)},
+          {"trouble", origin_.trouble(colour).value_or("")}};
+}
+
 std::string GuardsUsed::address_of(const NodeId& guard) const {
   const RelayInfo* relay = origin_.roster()->find(guard);
   return relay == nullptr ? "" : relay->addresses.front().to_string();

@@ -17,6 +17,8 @@ class GuardsUsed {
   std::string first(Colour colour) const;
   // By colour, all since the mark.
   Json all() const;
+  // Its guards of that colour in their order, its vanguards, and what it says is amiss.
+  Json pins(Colour colour) const;
 
  private:
   std::string address_of(const NodeId& guard) const;

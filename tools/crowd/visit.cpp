@@ -92,6 +92,8 @@ class Crowd {
   std::size_t ready_ = 0;
   Tally tally_;
   Troubles troubles_;
+  // Each is rare enough to be traced by itself.
+  Json resets_ = Json::array();
   Steps steps_;
   // Of the meetings whose visits have yet to end.
   std::map<std::pair<const Caller*, ServiceKey>, Visit::Progress> progress_;
@@ -118,6 +120,7 @@ Crowd::Crowd(SystemLoop& loop, const Arguments& arguments, const NetworkFile& ne
                     {"ready", ready_},
                     {"counts", tally_.take()},
                     {"troubles", troubles_.take()},
+                    {"resets", std::exchange(resets_, Json::array())},
                     {"steps", steps_.take()}};
       }) {
   options_.origin.restarted = elapsed() > 0s;
@@ -233,7 +236,15 @@ const Tally::Key& Crowd::key_now(Errand& errand) {
 }
 
 void Crowd::note_trouble(const Errand& errand, std::string_view outcome) {
-  if (errand.traffic.kind != Traffic::kVisits || elapsed() >= errand.apart) return;
+  if (elapsed() >= errand.apart) return;
+  if (outcome == "reset") {
+    resets_.push_back({{"at_s", in_seconds(elapsed())},
+                       {"waited_s", in_seconds(loop_.now() - errand.due)},
+                       {"host", errand.host},
+                       {"hosts_colour", name_of(errand.hosts_colour)},
+                       {"client", errand.caller.guards().pins(other(errand.hosts_colour))}});
+  }
+  if (errand.traffic.kind != Traffic::kVisits) return;
   troubles_.add({errand.key.slice, std::string(outcome), errand.host, errand.hosts_colour,
                  errand.caller.guards().first(other(errand.hosts_colour))});
 }
@@ -282,6 +293,7 @@ void Crowd::stream(Traffic& traffic) {
   errand.reader.on_over = [this, &errand, &traffic](std::string_view outcome) {
     if (errand.pause.running()) ask(errand, loop_.now());
     tally_.fail(key_now(errand), outcome.empty() ? "cut_short" : outcome);
+    note_trouble(errand, outcome);
     errand.pause.start(std::max(traffic.pause, kLeastRest), [this, &errand, &traffic] {
       errands_.remove(errand);
       if (elapsed() < traffic.until) stream(traffic);
