@@ -32,7 +32,7 @@ We do not record a visit's other relays. With 9% of the machines full, most visi
 
 - **Three crowds had not joined in time,** and failed three quarters of their visits as `overloaded` for up to 180 s. A join cost 26 ms, and a profile with 3,000 relays put 76% of it in asking the kernel for a route to every possible guard. That is nothing to one client, but a crowd has 3,333. A crowd's clients now share those answers, which took a join there from 15 ms to 4, in one run each. Without their visits of that time, 99.84% were served, which still misses.
 - **One host's visitors were told `busy` 303 times in the first 50 s,** in both colours, though its machine and its guards were well. That is a false error. It ended about when the first marks settled. In the simulation, throttled vanguards alone do not do it, but [two throttled and two slow ones do](bugs/intro/slow-vanguards-called-busy.md). We do not record vanguards, so we cannot tell whether this host had those. Another host, on a full machine, had 578.
-- **Two visits and two chats were reset.** They are not traced.
+- **Two visits and two chats were reset.** Each had waited out the 45 s for a resume, [most likely behind a last guard that stalled](bugs/session/last-guard-too-slow-to-resume.md).
 - **The cut** added about as much as a burst of stolen time did: slices at 0, 100 and 150 s had a p99 of 10 to 12 s too.
 
 ## Why the tenth did not show it

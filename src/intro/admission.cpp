@@ -67,6 +67,10 @@ bool Admission::Lane::saturated() const {
   return admission_.capacity_.saturated(admission_.scheduler_.now());
 }
 
+bool Admission::Lane::is_guard_prompt() const {
+  return admission_.capacity_.is_guard_prompt(admission_.scheduler_.now());
+}
+
 void Admission::Lane::set_owing(bool owing) {
   if (std::exchange(owing_, owing) != owing) owing ? ++admission_.owing_ : --admission_.owing_;
 }

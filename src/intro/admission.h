@@ -56,6 +56,8 @@ class Admission {
     Duration delay() const;
     // Whether the host has found that it can take no more.
     bool saturated() const;
+    // See Capacity.
+    bool is_guard_prompt() const;
     // Its point waits for an answer, or no longer does.
     void set_owing(bool owing);
     // How many of the host's points wait for one.

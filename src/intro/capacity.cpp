@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/log.h"
+#include "roster/classes.h"
 
 namespace lh {
 namespace {
@@ -21,6 +22,10 @@ constexpr Duration kLeastRetreat = 2s;
 constexpr Duration kDelayWithNoCrowd = 750ms;
 // Arrivals a second that chance alone may add.
 constexpr double kChance = 10;
+// Joins a second, of about ten cells each, that even one pinnable relay of the least weight
+// carries. Fewer are not why every vanguard is slow. No rise in arrivals shows more, since visitors
+// who wait behind a stalled vanguard send five times the hellos.
+constexpr double kFitAnyVanguard = kLeastGuardWeight / 10.0;
 // An excuse fades, so that a mistaken one does no lasting harm.
 constexpr Duration kExcuseMemory = 60s;
 
@@ -76,7 +81,15 @@ void Capacity::record(Gauge& gauge, Time now, Duration elapsed) {
   if (now - elapsed >= drained_) gauge.record(now, elapsed);
 }
 
-void Capacity::reached_guard(Time now, Duration elapsed) { record(gauges_.front(), now, elapsed); }
+void Capacity::reached_guard(Time now, Duration elapsed) {
+  Gauge& guard = gauges_.front();
+  record(guard, now, elapsed);
+  if (guard.usual)
+    prompt_first_hops_.count(now, elapsed <= *guard.usual + guard.allowance() ? 1 : -2);
+}
+
+// One alone lasts for about 3 s.
+bool Capacity::is_guard_prompt(Time now) const { return prompt_first_hops_.per_second(now) > 0.1; }
 
 void Capacity::reached_vanguard(Time now, Duration further) {
   record(gauges_.back(), now, further);
@@ -105,7 +118,10 @@ void Capacity::review(Time now) {
   if (retreat_ && !retreat_->gauge->timed() && length < 2 * longest_hold()) return;
 
   estimate_join();
-  const Gauge& worst = *std::ranges::max_element(gauges_, {}, &Gauge::strain);
+  const bool may_fill_vanguards =
+      saturated(now) || recent_arrivals_.per_second(now) > kFitAnyVanguard;
+  const Gauge& worst =
+      may_fill_vanguards ? *std::ranges::max_element(gauges_, {}, &Gauge::strain) : gauges_.front();
   const double strain = worst.strain();
   const bool loaded = round_->held_back || 2 * round_->most_running >= limit();
   const bool crowd = saturated(now) || load_rose_;

@@ -23,6 +23,9 @@ class Capacity {
   std::size_t limit() const { return static_cast<std::size_t>(limit_); }
   // Whether it has lately found that it cannot take more.
   bool saturated(Time now) const;
+  // Whether first hops have just been timed, and over two thirds were prompt. Its CPU, its line and
+  // its guard then have room.
+  bool is_guard_prompt(Time now) const;
   // After this long a join stops counting against the limit, as its far end may be stalling.
   Duration longest_hold() const;
   // The same if there were no queue.
@@ -100,6 +103,8 @@ class Capacity {
   std::optional<Round> round_;
   std::optional<Retreat> retreat_;
   std::optional<Time> slowed_;
+  // Less twice those that were late.
+  Rate prompt_first_hops_{2s};
   Rate recent_arrivals_{1s};
   // Those that came while the host had room for them.
   Rate easy_arrivals_{30s};

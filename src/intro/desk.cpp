@@ -50,8 +50,9 @@ constexpr Duration kClockJump = 30s;
 bool Introduction::crowded() const {
   const auto open = desk.lock();
   if (!open) return false;
-  return std::max(open->crowded_, open->shed_) > deadline - wire::kLongestJoin ||
-         open->lane_.saturated();
+  const Time began = deadline - wire::kLongestJoin;
+  return open->shed_ > began || open->lane_.saturated() ||
+         (open->crowded_ > began && !open->lane_.is_guard_prompt());
 }
 
 void Introduction::answer(wire::Verdict verdict) const {
@@ -120,8 +121,10 @@ void Desk::queue(puzzle::Effort effort, Bytes sealed, Time began, bool crowd) {
   const auto place = lane_.push(effort, [=, this](std::unique_ptr<Admission::Slot> slot) {
     Introduction introduction = std::move(waiting_.extract(number).mapped());
     if (!slot) return answer(number, wire::Verdict::kBusy);
-    if (scheduler_.now() - began > kOldest)
-      return answer(number, crowd || pressed() ? wire::Verdict::kBusy : wire::Verdict::kLate);
+    if (scheduler_.now() - began > kOldest) {
+      const bool full = pressed() || (crowd && !lane_.is_guard_prompt());
+      return answer(number, full ? wire::Verdict::kBusy : wire::Verdict::kLate);
+    }
     introduction.slot = std::move(slot);
     receiver_.receive(std::move(introduction));
   });

@@ -49,7 +49,8 @@ struct Introduction {
     bool goes_first = false;
   } preview;
 
-  // Whether there has been a crowd since it came, or the host is at its capacity.
+  // Whether the host has lacked room since it came. A slow relay makes a crowd of a few hellos, so
+  // one counts only if the host's own first hop may have been what held it up.
   bool crowded() const;
   // Both do nothing once the circuit has closed: the point has then told the client so.
   void answer(wire::Verdict verdict) const;

@@ -1,7 +1,8 @@
-// A host with many services has room, but none of its vanguards is prompt.
+// Both ends are well, but one has no prompt pin left to turn to.
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "crypto/address.h"
 #include "small_network.h"
 
 namespace lh::sim {
@@ -81,15 +82,50 @@ class HostOfMany {
   std::list<Timer> timers_;
 };
 
-// A known issue: the promise is expected to fail.
-TEST(SlowVanguards, CanMakeAHostThatHasRoomSayBusy) {
+TEST(SlowVanguards, MakeNoHostThatHasRoomSayBusy) {
   HostOfMany host(1);
   host.visit_for(10s);
   ASSERT_EQ(host.served, 10 * kVisitsASecond);
   host.stall_two_vanguards_and_slow_the_rest();
   host.visit_for(40s);
-  const int busy = host.failed[Fault::kBusy];
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(busy, 0), "busy");
+  EXPECT_EQ(host.failed[Fault::kBusy], 0);
+}
+
+// Whether a stream lasts once its client's first two guards are frozen.
+bool outlasts_two_guards(std::uint64_t seed, bool third_stalls) {
+  SmallNetwork network(seed, "", false, "", 72);
+  for (Member& member : network.cast.members) member.node.machine.set_delay(23ms);
+  network.answer_size.reset();
+  network.run_for(35s);
+  network.hold_stream(network.services[0], 1);
+  network.run_for(5s);
+  EXPECT_EQ(network.at_host.open, 1);
+
+  const auto guard = [&](std::size_t place) -> Process& {
+    const Acting acting(network.client.node);
+    const Colour colour = other(colour_of(IdentityKey(network.services[0]).public_key()));
+    const NodeId id =
+        inside<Client>(network.client).origin().pins().guards_of(colour).pins[place].id;
+    return *std::ranges::find(network.cast.members, id, [](const Member& each) {
+              return each.history.id;
+            })->process;
+  };
+  Timer stalls(network.cast.fabric);
+  if (third_stalls) keep_stalling(stalls, guard(2));
+  for (const std::size_t place : {0, 1}) guard(place).freeze(true);
+  network.run_for(70s);
+  return network.at_client.open == 1;
+}
+
+TEST(LastGuard, CarriesTheStreamsOfTwoThatAreLost) {
+  for (std::uint64_t seed = 1; seed <= 3; ++seed) EXPECT_TRUE(outlasts_two_guards(seed, false));
+}
+
+// A known issue: the promise is expected to fail.
+TEST(LastGuard, CanBeTooSlowToResumeAStreamIfItStalls) {
+  int reset = 0;
+  for (std::uint64_t seed = 1; seed <= 3; ++seed) reset += outlasts_two_guards(seed, true) ? 0 : 1;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reset, 0), "reset");
 }
 
 }  // namespace

@@ -15,4 +15,4 @@ A cure needs the host to know that its own traffic fills its first hop. `Links::
 
 **Test.** `DeskTest.HellosThatTheNetworkHasBunchedCanPassForACrowd` is expected to fail.
 
-Looked at again for 0.5.0, with no new idea: the two cases show a host the same signs.
+**Narrowed in 0.5.0.** A thin line also makes the host's first hops late, and a slow relay further on does not. So bunched hellos are [no crowd while first hops are prompt](slow-vanguards-called-busy.md). A guard that others have congested still shows the same signs as a thin line.

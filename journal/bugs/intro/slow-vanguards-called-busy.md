@@ -1,4 +1,4 @@
-# Open: a host with slow vanguards says `busy`
+# A host with slow vanguards said `busy`
 
 **Found by** [the whole target](../../whole-target-0.5.0.md). As 2% of the relays began to stop for 3.88 s of every 4, one well host's visitors were told `busy` 303 times and `timeout` 44 times in 50 s.
 
@@ -23,6 +23,32 @@ So throttled vanguards alone, our first guess, were not enough. Slow ones beside
 
 Both colours share the vanguards, so both can suffer.
 
-**No cure was tried.** The cut is right when a crowd fills the vanguards, but here arrivals did not rise. `Capacity` knows that, and cuts all the same once the delay passes `kDelayWithNoCrowd`. A cure might keep the cut, but answer `kLate` and not `kBusy` unless the load has risen. It must still say `busy` for a host whose own downloads fill its line, and be tried against the floods.
+**A wrong guess.** We had written that arrivals did not rise, and that the cure was to say late unless they had. They do rise: a visitor whose join is late sends more hellos. With no cut at all, 7.5 visits a second in a colour made peaks of 25 to 50 hellos a second, and `Capacity` took that for a crowd.
 
-**Test.** `SlowVanguards.CanMakeAHostThatHasRoomSayBusy` is expected to fail.
+**Fix.** The host now asks whether the delay can be its own doing, in both places where lateness became `busy`.
+
+- Slow second hops cut the limit only above 100 hellos a second, which one pinnable relay of the least weight carries, or while the host is saturated anyway.
+- Hellos that are bunched at one point count as a crowd only if the host's first hops are not prompt. Its CPU, its line and its guard all lie on those.
+
+Of 600 visits on each seed, with 100 services:
+
+| | Seed 1 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | Served, of 4,800 |
+|---|---|---|---|---|---|---|---|---|---|
+| `busy` before | 102 | 9 | 36 | 13 | 5 | 31 | 55 | 93 | 3,520 |
+| With no cut for second hops | 6 | 0 | 4 | 0 | 5 | 6 | 3 | 2 | 3,864 |
+| And a crowd only if some first hop was late | 3 | 0 | 0 | 0 | 5 | 1 | 3 | 1 | 3,851 |
+| **And only if a third of them were** | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 3,913 |
+
+The third row failed because an echo behind a burst is often late by itself. Seeds 10 to 13, which we had not looked at, gave no `busy` either. Up to 246 visits of a run still get `timeout`, which is true.
+
+**What is left.**
+
+- With the same visits on four services, `busy` went from 2, 152, 263 and 41 to 0, 124, 2 and 0. A point that holds its whole credit of 32 hellos says `busy` by itself, and cannot tell a stalled circuit from a flood on a thin line.
+- Above 100 hellos a second in a colour, slow vanguards still pass for full ones until a cut has failed to help. The vanguards' own weights would raise that floor, but a weight that is too high would then let a flood bury them.
+- The price: a flood of under 100 hellos a second, at a host whose vanguards together carry less than that, now gets `timeout` where it got `busy`. That takes four vanguards far below their weights. We did not run it.
+
+**Floods.** On real processes and eight cores, one run each, honest visits before and after: `flood:fifth` served all, with a p95 of 2.05 and 2.08 s. `flood:slow-guard`, which misses its goals there in both, served 93% and 98%.
+The simulation's `hot-guard-line` gave the same report on one seed.
+
+**Tests.** `SlowVanguards.MakeNoHostThatHasRoomSayBusy`, `CapacityTest.ALoadThatAnyVanguardCarriesIsNotWhyTheyAreSlow` and `DeskTest.BunchedHellosAreACrowdOnlyIfTheHostsFirstHopsAreLate`.
+`CapacityTest.SlowVanguardsCanPassForFullOnesAtABusyHost` and `AdmissionTest.APointCanSayBusyForAPopularServiceWhoseCircuitStalls` are expected to fail.

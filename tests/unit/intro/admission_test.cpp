@@ -1,4 +1,5 @@
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "world.h"
@@ -231,6 +232,16 @@ TEST_P(AdmissionTest, AHostWhoseIntroductionsAreHeldUpOnTheWayIsBusyAndNeverGone
   EXPECT_EQ(flood_.gone, 0U);
   // None that was told busy got a join as well.
   EXPECT_EQ(service_.joins, flood_.accepted);
+}
+
+// A known issue: the promise is expected to fail.
+TEST_P(AdmissionTest, APointCanSayBusyForAPopularServiceWhoseCircuitStalls) {
+  set_capacity(2000);
+  world_.offer(service_, honest_, {}, 60, 15s);
+  world_.clock.advance(3s);
+  world_.hold_up(4s);
+  world_.clock.advance(25s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(honest_.busy, 0U), "busy");
 }
 
 TEST_P(AdmissionTest, AFrozenHostIsUnheardAndNeverBusy) {

@@ -1,5 +1,6 @@
 #include "intro/capacity.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <functional>
@@ -28,6 +29,21 @@ class CapacityTest : public testing::Test {
     return highest;
   }
 
+  // Whether it calls itself saturated, once second hops take 2 s and joins keep their slots.
+  bool is_saturated_behind_slow_vanguards(int arrivals_a_second) {
+    bool saturated = false;
+    const Time slow_from = now_ + 1min;
+    for (; now_ < slow_from + 5s; now_ += Duration(1s) / arrivals_a_second) {
+      capacity_.arrived(now_);
+      capacity_.used(now_, now_ < slow_from ? 10 : 100, Capacity::Backlog::kCleared);
+      capacity_.reached_guard(now_, 50ms);
+      capacity_.reached_vanguard(now_, now_ < slow_from ? 50ms : 2s);
+      capacity_.review(now_);
+      saturated = saturated || capacity_.saturated(now_);
+    }
+    return saturated;
+  }
+
   Time now_ = Time() + 1h;
   Capacity capacity_;
   std::size_t running_ = capacity_.limit();
@@ -43,6 +59,15 @@ TEST_F(CapacityTest, AThinLinesFullQueueIsNotTakenForOtherPeoplesDelay) {
 TEST_F(CapacityTest, ADelayThatOutlastsTheLeastLoadIsExcused) {
   flood(10s, [](std::size_t /*running*/) { return 600ms; });
   EXPECT_GE(capacity_.limit(), 128U);
+}
+
+TEST_F(CapacityTest, ALoadThatAnyVanguardCarriesIsNotWhyTheyAreSlow) {
+  EXPECT_FALSE(is_saturated_behind_slow_vanguards(50));
+}
+
+// A known issue: the promise is expected to fail.
+TEST_F(CapacityTest, SlowVanguardsCanPassForFullOnesAtABusyHost) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_saturated_behind_slow_vanguards(200)), "saturated");
 }
 
 }  // namespace

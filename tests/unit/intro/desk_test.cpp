@@ -70,6 +70,23 @@ TEST_F(DeskTest, TheTimeForAJoinCountsFromThePoint) {
   EXPECT_TRUE(received_.back().crowded());
 }
 
+TEST_F(DeskTest, BunchedHellosAreACrowdOnlyIfTheHostsFirstHopsAreLate) {
+  std::vector<wire::Verdict> verdicts;
+  on_sent_ = [&](ByteSpan message) {
+    const auto said = std::get<wire::Answers>(wire::decode<wire::FromHost>(message).value());
+    for (const wire::Answer& answer : said.answers) verdicts.push_back(answer.verdict);
+  };
+  ASSERT_TRUE(forward(0s, 0s));
+  for (const Duration first_hop : {50ms, 600ms}) {
+    ASSERT_TRUE(forward(0s, 2s, wire::kLeastCrowd));
+    admission_.reached_guard(first_hop);
+    EXPECT_EQ(received_.back().crowded(), first_hop > 50ms);
+    ASSERT_FALSE(forward(4s, 0s, wire::kLeastCrowd));
+    clock_.advance(1s);
+    EXPECT_EQ(verdicts.back(), first_hop > 50ms ? wire::Verdict::kBusy : wire::Verdict::kLate);
+  }
+}
+
 // A known issue: the promise is expected to fail. If their joins are late, they are told busy.
 TEST_F(DeskTest, HellosThatTheNetworkHasBunchedCanPassForACrowd) {
   ASSERT_TRUE(forward(0s, 0s));
