@@ -12,7 +12,6 @@
 #include "authority/motions.h"
 #include "authority/reception.h"
 #include "authority/requirement.h"
-#include "authority/scanner.h"
 #include "authority/signposts.h"
 #include "authority/status.h"
 #include "authority/vote_file.h"
@@ -21,6 +20,7 @@
 #include "crypto/key_file.h"
 #include "feed/follower.h"
 #include "feed/server.h"
+#include "scanner/scanner.h"
 
 namespace lh {
 namespace {

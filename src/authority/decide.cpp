@@ -3,7 +3,6 @@
 #include <map>
 #include <set>
 
-#include "authority/capacity_steps.h"
 #include "authority/listing.h"
 #include "base/callback.h"
 #include "roster/classes.h"
@@ -11,6 +10,7 @@
 #include "roster/late_marks.h"
 #include "roster/network_file.h"
 #include "roster/parameters.h"
+#include "scanner/capacity_steps.h"
 #include "wire/codec.h"
 
 namespace lh {

@@ -62,7 +62,7 @@ struct AnnounceRing {
 using Wish = OneOf<Kind<0, Motion>, Kind<1, Description>, Kind<2, MarkDown>, Kind<3, RemoveMember>,
                    Kind<4, AnnounceRing>, Kind<5, ReplaceSeat>>;
 
-// See authority/capacity_steps.h.
+// See scanner/capacity_steps.h.
 using CapacityStep = std::uint8_t;
 inline constexpr CapacityStep kUnmeasured = 0;
 

@@ -7,7 +7,7 @@ file(GLOB sources CONFIGURE_DEPENDS *.cpp
   ${src}/system/*.cpp)
 list(REMOVE_ITEM sources ${src}/relay/bridge_relay.cpp ${src}/relay/relay.cpp ${src}/session/tunnel.cpp)
 foreach(name
-    authority/agreement authority/capacity_steps
+    authority/agreement scanner/capacity_steps
     authority/council authority/decide authority/listing authority/old_vote
     authority/recovery authority/rejoin authority/reports circuit/hop_handshake guard/pins
     guard/pins_file config/arguments config/config config/setting control/answer control/control

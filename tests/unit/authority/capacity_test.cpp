@@ -3,12 +3,12 @@
 
 #include <set>
 
-#include "authority/capacity_steps.h"
 #include "authority/decide.h"
 #include "authority/listing.h"
 #include "authority/reports.h"
-#include "authority/scanner.h"
 #include "roster/classes.h"
+#include "scanner/capacity_steps.h"
+#include "scanner/scanner.h"
 #include "support/manual_scheduler.h"
 #include "support/temp_folder.h"
 #include "support/test_network.h"

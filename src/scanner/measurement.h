@@ -1,6 +1,6 @@
 #pragma once
 
-#include "authority/test_download.h"
+#include "scanner/test_download.h"
 
 namespace lh {
 

@@ -1,4 +1,4 @@
-#include "authority/capacity_steps.h"
+#include "scanner/capacity_steps.h"
 
 #include <algorithm>
 

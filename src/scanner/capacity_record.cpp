@@ -1,10 +1,10 @@
-#include "authority/capacity_record.h"
+#include "scanner/capacity_record.h"
 
 #include <cmath>
 
-#include "authority/capacity_steps.h"
 #include "base/error.h"
 #include "base/log.h"
+#include "scanner/capacity_steps.h"
 #include "wire/stored.h"
 
 namespace lh {

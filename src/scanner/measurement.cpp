@@ -1,4 +1,4 @@
-#include "authority/measurement.h"
+#include "scanner/measurement.h"
 
 namespace lh {
 namespace {

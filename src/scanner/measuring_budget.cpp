@@ -1,4 +1,4 @@
-#include "authority/measuring_budget.h"
+#include "scanner/measuring_budget.h"
 
 #include <algorithm>
 

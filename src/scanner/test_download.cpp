@@ -1,4 +1,4 @@
-#include "authority/test_download.h"
+#include "scanner/test_download.h"
 
 namespace lh {
 namespace {

@@ -1,10 +1,10 @@
-#include "authority/scanner.h"
+#include "scanner/scanner.h"
 
-#include "authority/capacity_steps.h"
-#include "authority/measurement.h"
 #include "base/log.h"
 #include "crypto/key_file.h"
 #include "roster/classes.h"
+#include "scanner/capacity_steps.h"
+#include "scanner/measurement.h"
 
 namespace lh {
 namespace {

@@ -1,9 +1,9 @@
 #pragma once
 
-#include "authority/capacity_record.h"
-#include "authority/measuring_budget.h"
 #include "roster/view.h"
 #include "runtime/loop.h"
+#include "scanner/capacity_record.h"
+#include "scanner/measuring_budget.h"
 
 namespace lh {
 
