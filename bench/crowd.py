@@ -1,4 +1,4 @@
-"""How many visits one address serves, on real processes: docs/performance.md has the method.
+"""How many visits one address serves, on real processes, with the host on cores of its own.
 
     python3 -m bench.crowd 60000 90000              # visits a minute to offer, in turn
     python3 -m bench.crowd 240000 --cores 4 [--loops]

@@ -1,4 +1,4 @@
-"""Several hosts for one address, on real processes: docs/several-hosts.md has the method.
+"""Several hosts for one address, on real processes, through restarts, faults and overload.
 
     python3 -m bench.hosts                  # every case
     python3 -m bench.hosts stop replace --restarts 5

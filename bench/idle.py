@@ -2,7 +2,7 @@
 
     python3 -m bench.idle
 
-It prints one line of JSON, after about half an hour. docs/performance.md has the method.
+It prints one line of JSON, after about half an hour.
 """
 
 import json

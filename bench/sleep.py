@@ -2,7 +2,7 @@
 
     python3 -m bench.sleep --minutes 60
 
-It prints one line of JSON. docs/performance.md has the method.
+It prints one line of JSON.
 """
 
 import argparse

@@ -152,8 +152,8 @@ and what went wrong. Today's figures are under `docs/`.
 | File | Subject |
 |---|---|
 | [baseline](baseline.md) | The commit that later versions are measured against |
-| [release-figures](release-figures.md) | How 0.4.0 was measured, and what the benchmarks and their checker had got wrong |
-| [earlier-figures](earlier-figures.md) | The benchmarks' results for earlier releases and builds |
+| [release-figures](release-figures.md) | How 0.5.0 and 0.4.0 were measured, with every run, and what the benchmarks and their checker had got wrong |
+| [earlier-figures](earlier-figures.md) | The benchmarks' results for earlier releases and builds. [results-0.4.1/](results-0.4.1/) has the manual's seven pages of results as they last stood |
 | [pitfalls](pitfalls.md) | Known hazards, and what we do about each |
 | [hostile-tests](hostile-tests.md) | Rogue relays and fuzzers, and what they found |
 | [faults](faults.md) | The directory on real processes, under faults |

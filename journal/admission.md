@@ -268,7 +268,7 @@ can know sooner.
 
 ## Earlier results
 
-[docs/flood.md](../docs/flood.md) has today's. These are of 57bfe26, before a relay's links shared a congestion window, on the same
+[Performance](../docs/performance.md) has today's. These are of 57bfe26, before a relay's links shared a congestion window, on the same
 kind of machine (family 25). Every run met its goal and balanced. The window moved no figure by more than its spread, except perhaps
 `fifth`, where one run in three then took 4.30 s. At 8a6881d, on the quicker family 26, that p95 was 2.17, 2.14 and 2.02 s.
 
@@ -375,9 +375,9 @@ began after the last change.
 
 ## The benchmark's runs in full
 
-This is the detail behind [flood.md](../docs/flood.md), as it stood shortly before 0.4.0.
+This is the detail behind [flood.md](results-0.4.1/flood.md), as it stood shortly before 0.4.0.
 
-The flood goals are met, except that **`fifth` missed its p95 in one run of three**. **Both [crowd](../docs/flood.md#crowds) goals are missed:** one core completed 100,000 visits a
+The flood goals are met, except that **`fifth` missed its p95 in one run of three**. **Both [crowd](results-0.4.1/flood.md#crowds) goals are missed:** one core completed 100,000 visits a
 minute in one run of six, and four cores 240,000 in two of three, on machines of their own. With everything on one machine,
 the latest commit did so in none of three and one of three. The highest rates that passed three runs of three are 66,000 and 180,000.
 

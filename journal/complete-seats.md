@@ -172,7 +172,7 @@ state on a disk that it had filled.
 
 ## Costs
 
-In the whole-network simulation with 3,000 relays (`scenarios/seats.toml`), which [the fault tests](../docs/faults.md#costs) give
+In the whole-network simulation with 3,000 relays (`scenarios/seats.toml`), which [the fault tests](results-0.4.1/faults.md#costs) give
 in full, the wait for a mark is what a publish pays, and an idle client hardly notices: a mark is 4 bytes in an entry. A run
 with 15% of the relays frozen was added since 3% left only 15 publishes with two silent seats.
 

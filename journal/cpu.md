@@ -138,7 +138,7 @@ the limit, a sixth higher.
 
 ## Release 0.4.0
 
-The goals became 7 ms and 600 MB/s, and [both are missed](../docs/performance.md#against-tor). These profiles are of a busy Xeon.
+The goals became 7 ms and 600 MB/s, and [both are missed](results-0.4.1/performance.md#against-tor). These profiles are of a busy Xeon.
 
 | A cold visit | Our own code, and Ed25519 | Kernel | X25519 | AES | `malloc` | Copies, the clock, SHA-256 | ML-KEM |
 |---|---|---|---|---|---|---|---|

@@ -2,7 +2,7 @@
 
 **Chosen:** one loop, handshakes on the other threads, and X25519 from whichever of our libraries is
 quicker on the processor. The goals are 100,000 visits a minute on one core and 240,000 on four. Each has
-been reached, and **neither in three runs out of three**. `docs/flood.md` has the runs. A host can since have [several loops](host-loops.md).
+been reached, and **neither in three runs out of three**. `journal/results-0.4.1/flood.md` has the runs. A host can since have [several loops](host-loops.md).
 
 ## Where the time goes
 

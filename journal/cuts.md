@@ -2,7 +2,7 @@
 
 With one machine of eleven cut off, `cut-1000-relays` served 18% of its visits, and none from 30 s on, though its calm traffic is 56% of the limit.
 Three bursts tipped it, a broken measure of lag kept guards from rationing, and upkeep then kept it down. The rules that came of this are under
-[Silence and Lag](../docs/protocol/link.md#silence). [Today's figures](../docs/overload.md#surges) are in the manual.
+[Silence and Lag](../docs/protocol/link.md#silence). [Later figures](results-0.4.1/overload.md#surges) were in the manual.
 
 Everything here is simulated, one run for each figure. *Third* is `cut-1000-relays` at a third of its size, with 2,200 packets a second for a machine and a cut of 35 or 50 s.
 It takes one CPU-minute, and is harsher than the original. We tuned on its seeds 3 to 6. Its outcome swings between 70 and 100% on small changes, so only what held on several seeds means much.

@@ -501,7 +501,7 @@ acknowledged revision or a later one, each with its service dead.
 
 ## The runs in full
 
-This is the detail behind [faults.md](../docs/faults.md), as it stood shortly before 0.4.0.
+This is the detail behind [faults.md](results-0.4.1/faults.md), as it stood shortly before 0.4.0.
 
 The results are from an AMD EPYC virtual machine with 32 cores, which other work shared, with seeds chosen beforehand. Those of `churn`
 are of commit d383c3b, on 10 cores under `nice -n -10`.
@@ -558,7 +558,7 @@ misses the goal of 0.25 s. [That run](bugs/network/known-d2.md) missed two other
 `churn` fails if any slice's p99 is over 1.5 times the median slice's, unless a relay died then. Such slices are left out
 of the rollover's figures. The one of 2.26 s was a period's first: that death [slowed nearly every visit](faults.md#slower-visits-at-d383c3b)
 for 2 s. Services publish between a period's 30th and 45th second, which doubles the CPU that the nodes need.
-A network without that to spare shows it in those slices: see [overload](../docs/overload.md) for what it then does.
+A network without that to spare shows it in those slices: see [overload](results-0.4.1/overload.md) for what it then does.
 
 On six virtual machines at 8398fcd, five of which held one seat of every arc, the power was cut five times to all n directories and five times
 to one, each 1 to 73 ms after an acknowledgement. After 16,366 acknowledgements, all 160 fetches by new clients gave the last or a later one,

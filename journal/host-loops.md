@@ -1,7 +1,7 @@
 # A host on several loops
 
 **Chosen:** `serve --shared --loops N`. Each further loop is a whole instance on a thread, with the first one's pins. One loop with threads for handshakes stays the default.
-[The results](../docs/performance.md#a-host) meet only the goal for one core without AVX-512, and this page says why.
+[The results](results-0.4.1/performance.md#a-host) meet only the goal for one core without AVX-512, and this page says why.
 
 ## Where a visit's time goes
 

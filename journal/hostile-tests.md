@@ -1,7 +1,7 @@
 # Testing against hostile relays and bad bytes
 
 This is a model-written check, made apart from the writing of the code. Today's figures are in
-`docs/hostile-tests.md`.
+`journal/results-0.4.1/hostile-tests.md`.
 
 ## How to make a relay misbehave
 
@@ -76,7 +76,7 @@ Linking the layers would be easier to keep up, but would compile much that no ta
 
 ## Runs with stalled readers
 
-This is the detail behind [hostile-tests.md](../docs/hostile-tests.md), as it stood shortly before 0.4.0.
+This is the detail behind [hostile-tests.md](results-0.4.1/hostile-tests.md), as it stood shortly before 0.4.0.
 
 `scripts/rig run stalled-readers` times one-byte chat on 12 relays with no added delay. One client
 and one host carry both the chat and 100 stalled downloads. These three runs at 7458654, side by side, were timed through

@@ -135,7 +135,7 @@ This is the detail behind [promises.md](../docs/promises.md), as it stood shortl
 said that it was overloaded for 65 s after a flood had ended. That is mended. Both runs are of builds before 0.3.0.
 
 **On five starved cores it failed,** at 216a2dd. [That run](bugs/network/known-d2.md) broke no rule on fetches, streams or logs, but during its floods it broke
-`busy_not_silent`, `reachable` and `recovers`, and a frozen host reset three streams late. `promises:short` broke `busy_not_silent` and `recovers` there too. Other tests have [known failures](../docs/faults.md#known-failures).
+`busy_not_silent`, `reachable` and `recovers`, and a frozen host reset three streams late. `promises:short` broke `busy_not_silent` and `recovers` there too. Other tests have [known failures](results-0.4.1/faults.md#known-failures).
 
 Each run took 14 minutes on 24 virtual machines with two AMD EPYC cores each: 4 authorities, 48 relays, 9 lasting hosts and 4 lasting
 clients. They had 50 ms round trips, cubic and an MTU of 1,500. Traffic went through tunnels that used those cores. The second run's build

@@ -2,7 +2,7 @@
 
 This page was written after the work, from its commits, its code and new runs. **The figures that guided each step
 were not kept**, nor any option that was tried and not committed. Where a reason is given without a number, it
-is the commit message's. Today's results are in [docs/overload.md](../docs/overload.md).
+is the commit message's. Today's results are in [Performance](../docs/performance.md).
 
 ## The problem
 
@@ -101,7 +101,7 @@ to 3.9%, while those served rose from 115 a second to 165.
 
 ## The benchmark's runs in full
 
-This is the detail behind [overload.md](../docs/overload.md), as it stood shortly before 0.4.0.
+This is the detail behind [overload.md](results-0.4.1/overload.md), as it stood shortly before 0.4.0.
 
 Each run offers a burst of 14 s to a network in which one role is held to one core. The figures are of three
 runs at d383c3b, before guards admitted visits. [The journal](overload.md#beside-the-build-without-overload-control) compares a build without overload control.

@@ -214,7 +214,7 @@ Rules that are each within noise were not so together, so none was deleted.
 
 ## Nine scenarios before the probe budget
 
-This is the detail behind [overload.md](../docs/overload.md), as it stood shortly before 0.4.0.
+This is the detail behind [overload.md](results-0.4.1/overload.md), as it stood shortly before 0.4.0.
 
 These are one run each of `scripts/simulate NAME --seed 101`, at 78fb0d31, before relays had a probe budget. None collapses for good, but **only the first meets all its goals.**
 

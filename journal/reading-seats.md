@@ -84,7 +84,7 @@ A disk that cannot change looks after a restart like one that was never told, so
 | For a publish, likewise | 64 | 91 | 113 | 128 |
 | For a dead lookup, two minutes after 30% froze | 136 | 59 | 58 | 102 |
 
-The middle column's messages are the earlier entry's. The others are one run each of a8af662 and of this change, by [this method](../docs/faults.md#costs). Two of the 51 are in the stem, which grew as much
+The middle column's messages are the earlier entry's. The others are one run each of a8af662 and of this change, by [this method](results-0.4.1/faults.md#costs). Two of the 51 are in the stem, which grew as much
 for a visit, and so are not the seats' doing. Eight seats would have to give three outages to fetches or to acknowledgements, and could not to both.
 Nine cost a quarter more than seven at each rollover. A 30% loss still stops more arcs' fetches than it did in 0.3.0.
 
@@ -107,7 +107,7 @@ A derived ring now has the top-ups as spare holders, so services are found thoug
 
 ## The long runs
 
-Schedules cost about 60 ms at first, so a million were 17 core-hours. 18,000 [ran on the final rule](../docs/faults.md#simulated-schedules), and 32,000 just before the review's three changes, with no failure.
+Schedules cost about 60 ms at first, so a million were 17 core-hours. 18,000 [ran on the final rule](results-0.4.1/faults.md#simulated-schedules), and 32,000 just before the review's three changes, with no failure.
 They did not find what the review did: their disks fail for 10 s at most.
 
 Seeds 646 and 816, on an earlier release's ring, each failed an owed fetch beside two dead seats. My guess was a recovery entry, and neither had one. Nor did the kind of ring matter. A founder that had been emptied caught up,

@@ -1,6 +1,6 @@
 # Measuring release 0.4.0
 
-**Chosen:** a benchmark of CPU gets the whole machine, or only light neighbours. [The results](../docs/performance.md) are of these commits:
+**Chosen:** a benchmark of CPU gets the whole machine, or only light neighbours. [The results](results-0.4.1/performance.md) are of these commits:
 
 | Figures | Commit |
 |---|---|

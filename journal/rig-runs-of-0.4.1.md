@@ -13,7 +13,7 @@ That was not room to spare for the floods, or for the first two runs of `promise
 | `flood`, with no case and so no flood | 4 | 0.003 s | Passed |
 | `soak` | 2 | | [The rig stopped](bugs/network/soak-guests-share-a-name.md) after 8 minutes |
 | `soak` | 2 | | We stopped it after 14, when it had shown [a leak](bugs/network/links-to-frozen-relays-never-close.md) |
-| `soak`, with that leak mended | 2, shared with the run above for 6 minutes | 0.06 s | [Passed](../docs/soak.md#the-result). A host's rise of 0.26 MiB at fef29de0 did not recur, and is not traced |
+| `soak`, with that leak mended | 2, shared with the run above for 6 minutes | 0.06 s | [Passed](results-0.4.1/soak.md#the-result). A host's rise of 0.26 MiB at fef29de0 did not recur, and is not traced |
 
 ## `churn`
 

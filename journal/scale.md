@@ -145,7 +145,7 @@ and encodes the whole state. Trimmed after each change, it stays between 8.6 and
 
 ## The whole target
 
-`docs/scale.md` has the run. We gave each worker the load that it had carried at a tenth, and expected
+`journal/results-0.4.1/scale.md` has the run. We gave each worker the load that it had carried at a tenth, and expected
 the costs that grow with the square of the relays to be the trouble: 4.5 million links. They were not.
 A relay had 3,500 links within 100 s of the first ring, and a visit cost 18% more. Nothing had to
 change for ten calm minutes.
@@ -229,7 +229,7 @@ We ran it once, at 3a06dbfe, with BBR. The hypervisor saw 90% of the median mach
 
 ## The two runs in full
 
-This is the detail behind [scale.md](../docs/scale.md), as it stood shortly before 0.4.0.
+This is the detail behind [scale.md](results-0.4.1/scale.md), as it stood shortly before 0.4.0.
 
 Each was made once, on virtual machines 50 ms apart, with 10-minute periods. Workers had four cores, and
 each authority had one. Traffic between the machines went through tunnels in user space, which took more
@@ -247,7 +247,7 @@ CPU than Lanternhouse did. Their processors can differ in speed by a factor of t
 
 ![Wait, failures, publishing and CPU at the whole target](scale/full.png)
 
-Times are to the first byte, and a failure is infinite. The [groups](../docs/scale.md#running-it) are defined below.
+Times are to the first byte, and a failure is infinite. The [groups](results-0.4.1/scale.md#running-it) are defined below.
 
 | | Goal | Whole target, before the cut | Whole target, all of the run | A tenth, all of the run |
 |---|---|---|---|---|
@@ -261,7 +261,7 @@ Times are to the first byte, and a failure is infinite. The [groups](../docs/sca
 | Success of `flooded` | 99% | 100% | **71.9%** | 99.989% |
 | Success of `witnessed` | | 100% | 73.6% | 100% |
 | Wrong bytes | 0 | 0 | 0 | 0 |
-| Violations found by the [history checker](../docs/faults.md) | 0 | 0 | **5,064 failed fetches** of 23,107 owed | 0 of 2,696 owed |
+| Violations found by the [history checker](results-0.4.1/faults.md) | 0 | 0 | **5,064 failed fetches** of 23,107 owed | 0 of 2,696 owed |
 
 - The tenth's 3.01 s is in the slice that ended at the instant of the cut, whose last visits were still
   under way. It holds 51 of that run's 54 failures. The slices before it had at most 1.47 s.

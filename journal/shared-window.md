@@ -47,7 +47,7 @@ the first 20 s, except in its first row.
 
 The last is the stricter rule, since TCP's estimate follows a growing queue upwards. But it also cripples a relay that shares its line
 with an upload, and so needed more code to excuse that. It did no better, and we took it out. That comparison is weak: the kept rule's
-[three final runs](../docs/scale.md#the-next-bottleneck), which cut later and had more CPU, gave figures more like the loser's than its own. We do not know why.
+[three final runs](results-0.4.1/scale.md#the-next-bottleneck), which cut later and had more CPU, gave figures more like the loser's than its own. We do not know why.
 
 Eight more runs met their limit while clients were still starting, by our mistake. All had upkeep held back, and one had no window. They began
 at 0 to 50%, and all climbed, through the cut, to between 57 and 96% within 140 s.

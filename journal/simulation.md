@@ -186,7 +186,7 @@ So the first frame of each write now has at most four cells, which costs 65 byte
 
 This is the detail behind [simulation.md](../docs/simulation.md), as it stood shortly before 0.4.0.
 
-It reproduces [the collapse](../docs/scale.md#the-next-bottleneck), whose real figures are on that page. These are seeds 1 to 3 at eee2095.
+It reproduces [the collapse](results-0.4.1/scale.md#the-next-bottleneck), whose real figures are on that page. These are seeds 1 to 3 at eee2095.
 
 | | Success in the worst 10 s | In the last 10 s | Owed fetches that failed | Last slice with a p99 over 2 s, after the cut; after the return |
 |---|---|---|---|---|

@@ -3,7 +3,7 @@
 ## The problem
 
 A table that gains a few bytes for each visit passes every test, and kills a relay in a month.
-LeakSanitizer does not see it, because the memory is still reachable. [The soak](../docs/soak.md) has the
+LeakSanitizer does not see it, because the memory is still reachable. [The soak](results-0.4.1/soak.md) has the
 load and the last result.
 
 ## Judging "level"
@@ -100,7 +100,7 @@ reached 62, so 14% of visits were `overloaded`, and we stopped it after about 22
 
 ## The run that passed
 
-This is what [soak.md](../docs/soak.md) gave shortly before 0.4.0.
+This is what [soak.md](results-0.4.1/soak.md) gave shortly before 0.4.0.
 
 **The soak passes.** This is one run at commit 8398fcd, on 2 AMD EPYC virtual CPUs that another soak shared for half of it.
 All 90,804 visits, 8,963 streams and 17,976 misses went as they should, through 295 changes, and no daemon

@@ -81,7 +81,7 @@ that crashed before it heard of its ring from one that was emptied, which nothin
 
 ## The schedules
 
-[The long run](../docs/faults.md#simulated-schedules) gave no old revision, but stopped at a quarter of the million that was planned. In its seed 2,173,188 a seat was not sure 30 s after the faults.
+[The long run](results-0.4.1/faults.md#simulated-schedules) gave no old revision, but stopped at a quarter of the million that was planned. In its seed 2,173,188 a seat was not sure 30 s after the faults.
 That is not explained.
 
 The first 64,000 had 48 failures, and both causes were in the checker. It held visits to the bound for fetches, with two liars. And it demanded that at most k−1 honest seats

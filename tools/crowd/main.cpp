@@ -1,4 +1,4 @@
-// Thousands of real clients or services in one process, for test networks. See docs/scale.md.
+// Thousands of real clients or services in one process, for test networks. See rig/README.md.
 #include "plan.h"
 
 int main(int argc, char** argv) {

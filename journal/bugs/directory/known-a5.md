@@ -39,7 +39,7 @@ fetches whenever the authorities are down.
 **Cost.** An arc acknowledges nothing while one seat has moved and k−1 others are out. If k seats move before any is
 proven again, that lasts until the ring ends, and with k of 1 one move does it. Fetches and visits go on. The random
 schedules move relays far more often than operators do, and [about one in
-ten](../../../docs/faults.md#simulated-schedules) ends so. They demand no publish then.
+ten](../../results-0.4.1/faults.md#simulated-schedules) ends so. They demand no publish then.
 
 **Test.** `test_seats.py::test_a_copy_of_a_relay_helps_to_acknowledge_nothing_while_its_original_has_a_quorum`,
 `RunsTwice.*`, `Simulation.KeepsThePromises`.

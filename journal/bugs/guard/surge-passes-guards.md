@@ -26,7 +26,7 @@ Guards also rationed sooner in a cut, which served fewer than 0.4.0 did: `cut-pa
 
 ## Results
 
-Tuning used seeds 901 to 904. [Overload](../../../docs/overload.md#surges) has the full scenarios on fresh seeds.
+Tuning used seeds 901 to 904. [Overload](../../results-0.4.1/overload.md#surges) has the full scenarios on fresh seeds.
 
 | | 0.4.0 | Before this fix | With it |
 |---|---|---|---|

@@ -8,7 +8,7 @@
 so it takes five round trips, which are 0.25 s before any work.
 
 **What the round trip pays for.** No fix of safety or correctness, but less traffic. Two of every lookup's three answers were wasted, and a cold visit [fell from 157 cells to 141](../../diet.md#the-trade-offs).
-Packets are what [a large network](../../../docs/scale.md#the-next-bottleneck) runs out of first.
+Packets are what [a large network](../../results-0.4.1/scale.md#the-next-bottleneck) runs out of first.
 
 **Fix.** The docs give today's figures, and list the goal as missed. The goal is unchanged, so `scripts/rig run churn` exits with 1. Asking three at once again would add a ninth to every cold visit's cells, and was not tried again.
 

@@ -18,4 +18,4 @@ So a link ended only if some circuit tried it, or when files ran short. 0.4.0 ha
 
 **Tests.** `FrozenRelay.HoldsNoFileOfOthersOnceTheRosterHasDroppedIt`, which finds seven links without the fix, and `MeshUpkeep.OnlyAnUnusedLinkToANodeThatHasLeftTheRosterIsClosed`.
 The first passed without the fix while its network was still in use at the freeze: all 14 links to that relay were gone within a minute.
-With the fix [the soak passes](../../../docs/soak.md#the-result), which also covers authorities. No test has a real bridge.
+With the fix [the soak passes](../../results-0.4.1/soak.md#the-result), which also covers authorities. No test has a real bridge.

@@ -1,7 +1,9 @@
 # Crowds and floods
 
+This page left the manual in 0.5.0, and its figures are of the builds that it names. [Performance](../../docs/performance.md) has today's.
+
 What one service does when it is offered more than it can take. The mechanism is in
-[Introductions](protocol/introduction.md).
+[Introductions](../../docs/protocol/introduction.md).
 
 ## The load tool
 
@@ -61,7 +63,7 @@ sudo scripts/rig run flood:fivefold --brief                             # about 
 sudo scripts/rig run flood:work --brief --set traffic.flood.solvers=12
 ```
 
-Each case is a run of [the rig](development.md), and needs about 32 CPUs and nothing else running. It names every goal that was
+Each case is a run of [the rig](../../docs/development.md), and needs about 32 CPUs and nothing else running. It names every goal that was
 missed, and the status is then 1.
 
 The network has 40 relays and 68 clients, 50 ms apart. The host has its CPUs to itself, and carries two services and their
@@ -128,8 +130,8 @@ Against a fifth of a core it did, and the p95 was 4.1 to 4.8 s. A flooder that d
 
 ### When the network is what is overloaded
 
-A guard [serves its lightest sources first](protocol/overload.md#origins-forks), so most of such a flood gets no further.
-These are from [the simulation](development.md), on seeds 31 to 33: 24 relays of 2 Mbit/s (4 in the first row), 200 introductions a second with no work, and 10 honest visits a second, for 40 s.
+A guard [serves its lightest sources first](../../docs/protocol/overload.md#origins-forks), so most of such a flood gets no further.
+These are from [the simulation](../../docs/development.md), on seeds 31 to 33: 24 relays of 2 Mbit/s (4 in the first row), 200 introductions a second with no work, and 10 honest visits a second, for 40 s.
 
 | `scripts/simulate` | Honest visits served | Their p50, s |
 |---|---|---|
@@ -143,4 +145,4 @@ The rest were `overloaded`, nearly all in the flood's first 30 s.
 ### Crowds
 
 **Those builds missed both goals for crowds.** With a machine of its own, a host on one core served 100,000 visits a minute in one run of six, and on four cores 240,000 in two of three.
-With everything on one machine, the highest rates that passed three runs of three were 66,000 and 180,000. To give the host its own machine, run `flood:spread` on [60 machines](development.md).
+With everything on one machine, the highest rates that passed three runs of three were 66,000 and 180,000. To give the host its own machine, run `flood:spread` on [60 machines](../../docs/development.md).

@@ -1,5 +1,7 @@
 # Scale
 
+This page left the manual in 0.5.0, and its figures are of the builds that it names. [Performance](../../docs/performance.md) has today's.
+
 The target is 3,000 relays, 400,000 services, 1.5 million clients and 10,000 visits a second, with a 50 ms round trip between machines.
 **On 450 workers, with 2% of the relays throttled, it breaks no promise and misses both goals.**
 
@@ -36,15 +38,15 @@ There a service's memory is its host's, less that of a host with one service.
 
 **A cut nearly doubles the packets for 10 to 20 s, and a network with no room for that serves few visits until it has caught up.**
 
-Against that, relays [measure their lag](protocol/link.md#lag), keep their links under [one window](protocol/link.md#the-shared-window), and
-[refuse new circuits](protocol/overload.md) early. Hosts and idle clients hold back their upkeep.
+Against that, relays [measure their lag](../../docs/protocol/link.md#lag), keep their links under [one window](../../docs/protocol/link.md#the-shared-window), and
+[refuse new circuits](../../docs/protocol/overload.md) early. Hosts and idle clients hold back their upkeep.
 
 The scenario `collapse` tries such a cut, with 290 relays on machines that can send 1,600 packets a second, where calm traffic is about 900.
 In `scripts/simulate collapse`, seeds 1 to 3 serve all but one of 38,444 visits, and no owed fetch fails. One slice misses the goal for p99, with 2.3 s.
 
 ## Running it
 
-The scenario `whole-target` takes 609 machines, and `whole-target:tenth` 59. Their cases with slow relays take 459 and 54. `scale` is a longer run, on 308. [The rig](development.md) says how to start
+The scenario `whole-target` takes 609 machines, and `whole-target:tenth` 59. Their cases with slow relays take 459 and 54. `scale` is a longer run, on 308. [The rig](../../docs/development.md) says how to start
 them. Delay is yours to add, and so is cutting off the last 3% of the workers. The report's status is 1 if the target was missed.
 
 Clients and hosts are in crowds, whose clients share one verified roster, a thread for puzzles and a memory budget. Their keys
@@ -52,7 +54,7 @@ are no secret, so they work only on test networks. To rehearse on one machine wi
 
     sudo scripts/rig run scale:rehearsal
 
-The traffic and most groups are [those of any scenario](development.md). It adds two groups:
+The traffic and most groups are [those of any scenario](../../docs/development.md). It adds two groups:
 
 | Group | Is |
 |---|---|

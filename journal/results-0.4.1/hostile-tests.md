@@ -1,5 +1,7 @@
 # Hostile tests
 
+This page left the manual in 0.5.0, and its figures are of the builds that it names. [Performance](../../docs/performance.md) has today's.
+
 These tests are model-written, and are no substitute for an outside audit. The figures are from a
 32-core AMD EPYC virtual machine that was busy with other work.
 
@@ -45,7 +47,7 @@ The origin's side of a circuit, and the roster's feed and check-in, have only th
 ## Sequences of well-formed messages
 
 `Sequences.*` runs a real host, client, relays and seats in the simulation, beside one peer that holds real keys and acts at random for 40 s. No daemon may end, and an honest visit must work afterwards.
-CI plays three seeds of each, also under the sanitizers; [the long form](development.md) plays more.
+CI plays three seeds of each, also under the sanitizers; [the long form](../../docs/development.md) plays more.
 
 | The peer | Sends |
 |---|---|

@@ -1,6 +1,8 @@
 # The soak
 
-The [rig](development.md)'s scenario `soak` runs a small network for an hour, and judges whether each daemon's memory, open files
+This page left the manual in 0.5.0, and its figures are of the builds that it names. [Performance](../../docs/performance.md) has today's.
+
+The [rig](../../docs/development.md)'s scenario `soak` runs a small network for an hour, and judges whether each daemon's memory, open files
 and disk level off. It needs root and about one core, and runs in namespaces of its own.
 
 ```sh
@@ -57,10 +59,10 @@ Each cell has the medians of the middle and last thirds, for the daemon of that 
 
 | What | Stops growing after | At most |
 |---|---|---|
-| A host's [memory of hellos](protocol/introduction.md#replays), 11 to 14 bytes each | A period and its allowance: 3 minutes here, and 4.5 hours by default | 640 KiB for each point |
-| A host's sessions whose clients vanished | 15 minutes | [Its limits on sessions](protocol/session.md#frames) |
+| A host's [memory of hellos](../../docs/protocol/introduction.md#replays), 11 to 14 bytes each | A period and its allowance: 3 minutes here, and 4.5 hours by default | 640 KiB for each point |
+| A host's sessions whose clients vanished | 15 minutes | [Its limits on sessions](../../docs/protocol/session.md#frames) |
 | Unused links to frozen relays | The roster drops those relays: 10 minutes here, and 8 hours by default | Closed sooner if files run short |
-| Every daemon's [kept entries](protocol/roster.md) of the roster | About 12 minutes here, and hours at 3,000 relays | 512 KiB |
+| Every daemon's [kept entries](../../docs/protocol/roster.md) of the roster | About 12 minutes here, and hours at 3,000 relays | 512 KiB |
 
 A daemon gives free heap back every 20 s, but only whole pages. A stall of a few seconds can leave a host
 0.5 MiB larger, and the judge may fail that, so give the soak CPUs of its own.

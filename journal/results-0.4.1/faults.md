@@ -1,7 +1,9 @@
 # Fault tests
 
-[The rig](development.md) runs real processes, records what every publish, fetch and visit got back, and
-checks that history against [the directory's promises](protocol/directory.md#promises). The checker is
+This page left the manual in 0.5.0, and its figures are of the builds that it names. [Performance](../../docs/performance.md) has today's.
+
+[The rig](../../docs/development.md) runs real processes, records what every publish, fetch and visit got back, and
+checks that history against [the directory's promises](../../docs/protocol/directory.md#promises). The checker is
 model-written, from the promises and not from the code, and sees only control sockets and SOCKS.
 
 ```sh
@@ -20,10 +22,10 @@ The journal has this release's runs (`journal/rig-runs-of-0.4.1.md`) and earlier
 ## Known failures
 
 - **A split can take all three of a client's guards of one colour.** It then fetches nothing through that colour until the split
-  heals or the roster marks them down, though the seats may be well. That is the price of [pinning](protocol/circuit.md#paths).
+  heals or the roster marks them down, though the seats may be well. That is the price of [pinning](../../docs/protocol/circuit.md#paths).
   The checker does not excuse it, so a split of over 25 s can fail a storm. A host can lose its three too, and visitors
   to the services behind them are then told `timeout`, and `offline` once its leases have ended.
-- **A host that can reach no standby stays with a [slow guard](protocol/circuit.md#a-late-pin).** With the guard at 20 kB/s, nearly all its visitors are told
+- **A host that can reach no standby stays with a [slow guard](../../docs/protocol/circuit.md#a-late-pin).** With the guard at 20 kB/s, nearly all its visitors are told
   `busy`, or `timeout` (`journal/bugs/guard/slow-guard-offline.md`) if the guard loses its links. Any host stays with one of whose weight it uses a quarter.
 - **`churn` misses its goal for `not_found`,** a median of 0.25 s, so it always exits with 1. The five round trips (`journal/bugs/network/churn-not-found-goal.md`) alone take that long.
 - **`churn` also misses its goal that no slice stand out.** A relay freezes 2.6 s before a slice, which is excused only within 2 s. Some visits that begin in the next 4 s take 3 to 7 s.
@@ -106,7 +108,7 @@ LH_SCHEDULES=2000 LH_FIRST_SEED=5000000 build/tests/directory_test --gtest_filte
 LH_SCHEDULES=2000 LH_FIRST_SEED=5002000 build/tests/directory_test --gtest_filter='Simulation.KeepsThemOnALargeRing'
 ```
 
-Of 486,000 [schedules](development.md) on seven and nine seats, none gave an old revision. Four showed two stalls (`journal/bugs/dirstore/arc-stays-stopped-after-storm.md`), which are mended. A third had liars, and a quarter had relays that run twice.
+Of 486,000 [schedules](../../docs/development.md) on seven and nine seats, none gave an old revision. Four showed two stalls (`journal/bugs/dirstore/arc-stays-stopped-after-storm.md`), which are mended. A third had liars, and a quarter had relays that run twice.
 Of 1,500 on each of five other shapes, none gave an old revision.
 
 After each step they check every quorum that a client with any roster could make, for an old revision or other bytes. 30 s after the
@@ -117,7 +119,7 @@ and be fetched after more have restarted. `scripts/plant` shows that the tests c
 
 `scripts/simulate seats` freezes 3% of 3,000 relays while 1,000 services publish, about every 10 s. All 10,023 publishes were acknowledged, in a median of 0.31 s and at most 4.4 s.
 
-In `cost-dead`'s network of 198 relays, whose arcs have nine seats, one run of seed 7 gave these [messages](development.md):
+In `cost-dead`'s network of 198 relays, whose arcs have nine seats, one run of seed 7 gave these [messages](../../docs/development.md):
 
 | Work | Messages | Result |
 |---|---|---|
@@ -152,4 +154,4 @@ restarts the network, and a new client fetches each descriptor.
 In 30 cuts (`--seed 41`), after 6,762 acknowledgements, all 240 fetches gave the last acknowledged revision or a
 later one. This is one machine's file system, so it says nothing of a disk's own cache.
 
-Ten power cuts on six virtual machines, each within 73 ms of an acknowledgement, lost no revision either. The [outside check](development.md) cuts power too.
+Ten power cuts on six virtual machines, each within 73 ms of an acknowledgement, lost no revision either. The [outside check](../../docs/development.md) cuts power too.

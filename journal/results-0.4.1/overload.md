@@ -1,8 +1,10 @@
 # Overload
 
+This page left the manual in 0.5.0, and its figures are of the builds that it names. [Performance](../../docs/performance.md) has today's.
+
 A network that is offered more visits than its CPU can serve finishes fewer, more slowly, and turns the rest away as
-[`overloaded` or `busy`](errors.md). In this benchmark it recovers by itself when the load falls. The
-[protocol page](protocol/overload.md) has the rules.
+[`overloaded` or `busy`](../../docs/errors.md). In this benchmark it recovers by itself when the load falls. The
+[protocol page](../../docs/protocol/overload.md) has the rules.
 
 ## Results
 
@@ -17,11 +19,11 @@ on 12 AMD EPYC cores, of a build before 0.2.0 whose guards did not yet admit vis
 
 ## Surges
 
-While most middles are full, guards [turn visits away](protocol/overload.md#admission) before they cost anything. CI holds `surge-small`, at five times its capacity,
+While most middles are full, guards [turn visits away](../../docs/protocol/overload.md#admission) before they cost anything. CI holds `surge-small`, at five times its capacity,
 to 80% of that capacity, and to 99% served from 20 s after the surge.
 
 These are seeds 6101 to 6103 at 30b45787, or only the first where there is one figure. The rows of `cut-relay-cpu` and `restart-packets` are of 0.5.0 (`journal/upkeep-that-yields.md`), on other seeds. Nothing was tuned on any. *Afterwards* is the share served from the first slice that is 45 s or more after the fault, and should be 99%.
-For relays that stay silent, that counts from when they fell silent. The last two columns are [the checks](development.md) `fetchable` and `errors`, and should be 0.
+For relays that stay silent, that counts from when they fell silent. The last two columns are [the checks](../../docs/development.md) `fetchable` and `errors`, and should be 0.
 
 | `scripts/simulate` | Served | Afterwards, % | Owed fetches failed | False errors |
 |---|---|---|---|---|
@@ -38,7 +40,7 @@ For relays that stay silent, that counts from when they fell silent. The last tw
 | `silent10-packets` | 99.93, 99.95, 99.99% | 99.93, 99.99, 99.99 | 0, 0, 0 | 0, 0, 0 |
 | `silent30-packets` | 94, 95, 94% | 98.9, 99.0, 99.3 | 1, 3, 1 | 0, 4 `busy`, 0 |
 
-The failed fetches and each kind of false error are [known issues](known-issues.md), and the fetches have four causes (`journal/bugs/network/owed-fetches-in-a-full-network.md`). `restart-relays-packets` also reset 12 to 17 streams, and `silent30-packets` up to 3.
+The failed fetches and each kind of false error are [known issues](../../docs/known-issues.md), and the fetches have four causes (`journal/bugs/network/owed-fetches-in-a-full-network.md`). `restart-relays-packets` also reset 12 to 17 streams, and `silent30-packets` up to 3.
 The journal has earlier runs of more scenarios (`journal/passes.md`).
 
 - A visit that is served in a surge may first have waited 7 s for its turn.
@@ -51,7 +53,7 @@ The journal has earlier runs of more scenarios (`journal/passes.md`).
 - Starved clients refuse visits that they might have served (`journal/overload.md`) 20 s late.
 - Starved relays serve visits slowly, and about half of their work goes to visits that fail.
 - `busy` does not always mean that the service is popular. A host also says it when relays refuse its circuits. Only a visitor whose own guard is turning visits away reports that as `overloaded`.
-- One overloaded guard is an overload for all who use it, since [a refusal never moves them](protocol/overload.md#at-an-origin).
+- One overloaded guard is an overload for all who use it, since [a refusal never moves them](../../docs/protocol/overload.md#at-an-origin).
 
 ## Method
 
@@ -61,6 +63,6 @@ sudo scripts/rig run overload:long       # 90 s of the burst
 sudo scripts/rig run overload:freeze
 ```
 
-The [rig](development.md) reports each step of 2 s. The network has 24 relays, 200 services on 8 hosts, 1,000 clients and 50 ms links.
+The [rig](../../docs/development.md) reports each step of 2 s. The network has 24 relays, 200 services on 8 hosts, 1,000 clients and 50 ms links.
 Traffic is open-loop: 50 visits a second around the burst, and half as many lookups of dead addresses on top.
 One core is enough for the hosts, so they share it with 24 busy loops, which leaves them a quarter.
