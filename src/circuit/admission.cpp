@@ -6,8 +6,6 @@ namespace lh {
 namespace {
 
 constexpr Duration kPoll = 100ms;
-// For so long, one answer serves all visits.
-constexpr Duration kAnswerKeeps = 1s;
 // Before another draw. The more visits lose, the less often each may ask.
 constexpr Duration kLeastPause = 1s;
 constexpr Duration kMostPause = 6s;
@@ -48,7 +46,7 @@ void VisitAdmission::review() {
   poll_.start(kPoll, [this] { review(); });
   const Time now = origin_.loop().now();
   const auto trunk = origin_.guard_trunk(colour_);
-  const bool known = trunk && now < trunk->told_at() + kAnswerKeeps;
+  const bool known = trunk && trunk->is_just_told();
   const bool waits = trunk && trunk->rations();
   if (known && luck_ >= trunk->terms().least_luck) {
     poll_.stop();

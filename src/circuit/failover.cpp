@@ -8,7 +8,6 @@
 namespace lh {
 namespace {
 
-constexpr Duration kSampleGap = 1s;
 // Between looks at a pin whose echo is overdue.
 constexpr Duration kLookGap = 50ms;
 constexpr Duration kTrialGap = 5s;
@@ -67,7 +66,7 @@ Failover::Failover(CircuitContext& context, SharedTrunks& trunks, PinHealth& hea
 // In an overload the guard's answer says so, and an echo further in would only add to it.
 void Failover::sample(Trunk& trunk) {
   const PinHop pin = hop_of(trunk);
-  if (histories_[pin].asked >= now() - kSampleGap) return;
+  if (histories_[pin].asked >= now() - Trunk::kEchoServes) return;
   if (pin.is_guard()) return trunk.measure();
   if (!context_.is_steady() || context_.strain.behind(pin.guard, now())) return;
   if (const auto guard = trunks_.find(pin.guard); guard && guard->owes_echo()) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "base/backoff.h"
+
 namespace lh {
 namespace {
 
@@ -16,6 +18,8 @@ constexpr std::array kHedgesInRound{1, 3, 4, 4, 4, 2, 1};
 // attempt before a host that has lost its guard has had time to notice.
 constexpr int kQuickHedges = 14;
 constexpr Duration kSlowHedgeGap = 1s;
+constexpr Duration kFirstGapInSeries = 5s;
+constexpr Duration kLongestGapInSeries = 5min;
 
 }  // namespace
 
@@ -33,6 +37,13 @@ bool Hedger::allow() {
   if (saved_ < 1) return false;
   --saved_;
   ++spent_;
+  return true;
+}
+
+bool Hedger::allow(Series& series) {
+  const Time now = scheduler_.now();
+  if (now < series.next || !allow()) return false;
+  series.next = now + doubled(kFirstGapInSeries, series.started++, kLongestGapInSeries);
   return true;
 }
 

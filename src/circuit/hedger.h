@@ -18,13 +18,20 @@ class Hedger {
 
   // Whether one hedge may start now. If so, it is counted.
   [[nodiscard]] bool allow();
+  // The second circuits of one session. They cannot help if a guard is what is slow, so each waits
+  // twice as long as the last.
+  struct Series {
+    int started = 0;
+    Time next{};
+  };
+  [[nodiscard]] bool allow(Series& series);
   // A stem has been used.
   void earn() { add(0.25); }
   // An overdue handshake has been answered, so the network is slow, and hedges only add to that.
   void regret();
   std::uint64_t spent() const { return spent_; }
 
-  // The hedges of one piece of work. No handler may destroy it.
+  // When one piece of work makes its next try. No handler may destroy it.
   class Step {
    public:
     struct Work {
@@ -47,6 +54,8 @@ class Hedger {
     // The work is overdue after that.
     void expect(Duration patience) { expect_at(hedger_.scheduler_.now() + patience); }
     void expect_at(Time due);
+    // In place of that, for work that has no try under way to fall back on. It costs no hedge.
+    void go_on_at(Time due, Task next_try) { timer_.start_at(due, std::move(next_try)); }
     void stop() { timer_.stop(); }
     bool is_expected() const { return timer_.running(); }
     // A hop has said that the path is late. Returns how many hedges have started.

@@ -26,7 +26,6 @@ constexpr double kBusyRate = 0.2;
 constexpr Duration kQuietBehindQueue = 3s;
 constexpr Duration kTick = 5s;
 constexpr double kRoundTripsToLastHop = 4;
-constexpr Duration kClientIdleAfter = 15min;
 // Before a relay that is not its guard is asked for the roster. A host that did so as its outage
 // ended would show its address just as its service came back.
 constexpr Duration kHostSeclusion = 2h;
@@ -85,7 +84,6 @@ Origin::Origin(Loop& loop, Options options)
   pins_ = saved.value_or(Pins{.network = network});
   // Release 0.1.0 stored none, and outsiders may be needed before the first update.
   if (saved && !pins_.split) pins_.split = random_.draw<Secret>();
-  has_pins_ = saved.has_value();
   began_without_guards_ = !saved;
   if (pins_file_) unfit_.emplace(loop, options_.state);
   record_unfit_pins();
@@ -149,7 +147,7 @@ Origin::Origin(Loop& loop, Options options)
     review();
     guards_.watch_marked();
   });
-  began_resting_ = has_pins_ && has_route_to_guards() && guards_.rest_at_start();
+  began_resting_ = has_pins() && has_route_to_guards() && guards_.rest_at_start();
   review_soon();
   tick_.start(kTick, [this] { tick(); });
 }
@@ -273,7 +271,7 @@ void Origin::tick() {
   const auto none_answers = [this](Colour colour) { return choice_.none_answers(colour); };
   for (const Colour colour : kColours)
     of_colour(seclusions_, colour).set_failing(none_answers(colour));
-  if (!has_pins_ || std::ranges::any_of(kColours, none_answers)) update_pins();
+  if (!has_pins() || std::ranges::any_of(kColours, none_answers)) update_pins();
   // With no roster there are no circuits, whose delay would show that a bridge is silent.
   if (choice_.uses_bridges() && !feeds_.has_heard()) {
     for (const Colour colour : kColours) check_quiet_guards(colour, 0s);
@@ -282,7 +280,7 @@ void Origin::tick() {
 }
 
 bool Origin::is_unused() const {
-  if (options_.kind == Kind::kClient && loop_.now() < last_stem_ + kClientIdleAfter) return false;
+  if (options_.kind == Kind::kClient && loop_.now() < last_stem_ + kUnusedAfter) return false;
   return std::ranges::none_of(kColours, [this](Colour colour) {
     return of_colour(vanguards_, colour).has_heartbeat() || choice_.none_answers(colour) ||
            !of_colour(contexts_, colour).carriers.empty();

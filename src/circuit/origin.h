@@ -196,6 +196,8 @@ class Origin {
     return colour == Colour::kAmber ? pair.front() : pair.back();
   }
   void add_pool(Colour colour, std::size_t least);
+  // The first draw, or the stored pins, come with that secret.
+  bool has_pins() const { return pins_.split.has_value(); }
   bool has_route_to_guards() const;
   bool is_offline(Colour colour) const;
   bool defers_stems(Colour colour) const;
@@ -244,7 +246,6 @@ class Origin {
   Timer settle_{loop_};
   Pins pins_;
   std::optional<SavedFile> pins_file_;
-  bool has_pins_ = false;
   bool saving_pins_ = false;
   bool began_without_guards_ = false;
   bool began_resting_ = false;

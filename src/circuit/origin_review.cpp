@@ -148,7 +148,7 @@ bool Origin::uses_changed_relay() const {
 void Origin::update_pins() {
   if (options_.pins || saving_pins_ || roster_.periods().empty()) return;
   // Classes worked out from a roster of release 0.1.0 hold only if it is the last that was signed.
-  if (has_pins_ && roster_.chain().signed_head().header.version == format1::kVersion) return;
+  if (has_pins() && roster_.chain().signed_head().header.version == format1::kVersion) return;
   Pins next = pins_;
   if (!next.update(*roster_.current(), random_, needs())) return;
   saving_pins_ = true;
@@ -161,9 +161,9 @@ void Origin::update_pins() {
 }
 
 void Origin::set_pins(const Pins& pins) {
+  const bool are_first = !has_pins();
   pins_ = pins;
-  if (!std::exchange(has_pins_, true) && options_.restarted)
-    began_resting_ = guards_.rest_at_start();
+  if (are_first && options_.restarted) began_resting_ = guards_.rest_at_start();
   on_pins_changed();
   review();
 }

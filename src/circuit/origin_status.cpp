@@ -44,9 +44,9 @@ std::optional<std::string> Origin::trouble(Colour colour) const {
   }
   if (auto why = roster_.too_new()) return why;
   // Guards that could not be stored are not used.
-  const bool lacks_guards = !has_pins_ || choice_.none_answers(colour);
+  const bool lacks_guards = !has_pins() || choice_.none_answers(colour);
   if (lacks_guards && pins_file_ && pins_file_->failure()) return pins_file_->failure();
-  if (!has_pins_ && saving_pins_) return "it is storing its first guards";
+  if (!has_pins() && saving_pins_) return "it is storing its first guards";
   if (choice_.none_answers(colour)) {
     if (links_.outdated()) return links_.version_trouble();
     const auto wait = choice_.none_answers(other(colour)) ? feeds_.trouble() : std::nullopt;

@@ -12,6 +12,7 @@ namespace lh {
 // phone makes one round trip of a step long and not all of them.
 class Pace {
  public:
+  // How long a queue that the guard has shown is taken to last.
   static constexpr Duration kLagLasts = 10s;
 
   explicit Pace(const Scheduler& clock) : clock_(clock) {}

@@ -33,7 +33,6 @@ constexpr Duration kShortRest = 200ms;
 constexpr Duration kLongRest = 4s;
 constexpr Duration kLongestRest = 30s;
 constexpr Duration kShortFor = 5s;
-constexpr Duration kNeededFor = 200ms;
 
 }  // namespace
 
@@ -95,7 +94,8 @@ bool StemPool::is_sound(const Entry& entry) const {
   return source_.is_sound(*circuit) && !(trunk && trunk->retired());
 }
 
-bool StemPool::in_demand() const { return context_.loop.now() < last_needed_ + kNeededFor; }
+// Within the last short rest.
+bool StemPool::in_demand() const { return context_.loop.now() < last_needed_ + kShortRest; }
 
 Duration StemPool::short_rest() const { return kShortRest + context_.pace.extra_pause(); }
 

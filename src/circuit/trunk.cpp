@@ -12,10 +12,8 @@ constexpr Duration kBuildLimit = 15s;
 constexpr Duration kShortestLife = 30min;
 constexpr Duration kLongestLife = wire::kLongestTrunk - 5min;
 
-// The first forks teach what is usual.
+// The first forks teach what is usual, unless a client's visit has just timed the guard.
 constexpr std::uint64_t kFirstEchoes = 3;
-// But a client's visit has timed the guard already, for the forks that follow it this soon.
-constexpr Duration kEchoServes = 1s;
 constexpr std::uint64_t kForksForEcho = 8;
 constexpr Duration kEchoGap = 10ms;
 constexpr std::size_t kMostEchoes = 16;
@@ -43,14 +41,13 @@ Trunk::Trunk(CircuitContext& context, const TrunkPath& before, const RelayInfo& 
   };
   circuit_->on_message = [this](ByteSpan message) { hear_echo(message); };
   circuit_->on_refused = [this] {
-    slow_ = true;
+    may_be_rejected_ = false;
     tell(true);
   };
   circuit_->on_closed = [this] { end(); };
-  listed_key_ = context_.has_listed_keys();
   circuit_->extend(relay.id, relay.handshake_key, wire::KeepTrunk{});
   timer_.start(kBuildLimit, [this] {
-    slow_ = true;
+    may_be_rejected_ = false;
     circuit_->abandon();
   });
 }
@@ -59,8 +56,7 @@ std::pair<wire::ForkStep, ForkKeys> Trunk::take_step() {
   ForkChain& chain = chain_.value();
   const wire::ForkStep head{chain.position(), chain.id(), chain.next(),
                             context_.random.draw<ForkSalt>()};
-  const bool just_timed =
-      context_.yields && (owes_echo() || context_.loop.now() < told_at_ + kEchoServes);
+  const bool just_timed = context_.yields && (owes_echo() || is_just_told());
   const bool is_sample =
       head.step % kForksForEcho == 0 || (head.step < kFirstEchoes && !just_timed);
   if (measured_ && is_sample) measure();
@@ -173,8 +169,8 @@ void Trunk::retire() {
 void Trunk::end() {
   const auto self = shared_from_this();
   ended_ = true;
-  rejected_ = path().size() == 1 && !ready() && !slow_ && listed_key_ &&
-              context_.links.round_trip(path()[0]);
+  rejected_ =
+      path().size() == 1 && !ready() && may_be_rejected_ && context_.links.round_trip(path()[0]);
   chain_.reset();
   retire();
   tell(false);

@@ -12,6 +12,9 @@ namespace lh {
 // circuit of its own that ends there, so nothing that happens to its forks touches it.
 class Trunk : public std::enable_shared_from_this<Trunk> {
  public:
+  // For so long, one echo serves all that would ask for another.
+  static constexpr Duration kEchoServes = 1s;
+
   // `before` has a trunk for each earlier hop.
   Trunk(CircuitContext& context, const TrunkPath& before, const RelayInfo& relay);
 
@@ -58,6 +61,7 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
   // As of the newest echo.
   const wire::Terms& terms() const { return terms_; }
   Time told_at() const { return told_at_; }
+  bool is_just_told() const { return context_.loop.now() < told_at_ + kEchoServes; }
   // Whether its hop has lately named a price, which any lottery has too.
   bool rations() const;
   // Whether it is turning visits away, or work waits for a pass.
@@ -98,9 +102,8 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
   bool measured_ = false;
   bool retired_ = false;
   bool ended_ = false;
-  // It was refused, or has run out of time.
-  bool slow_ = false;
-  bool listed_key_ = false;
+  // It was asked under a listed key, and has neither been refused nor run out of time.
+  bool may_be_rejected_ = context_.has_listed_keys();
   bool rejected_ = false;
   Timer timer_;
   Lifetime lifetime_;

@@ -10,7 +10,6 @@ namespace {
 constexpr Duration kSlack = 200ms;
 // Leaves time to find a standby and mend the points within 5 s of a cut.
 constexpr Duration kHeartbeat = wire::kLongestPulseGap + 250ms;
-constexpr Duration kQuietAfter = 15min;
 // Where relays are nearly full every client has an overdue step, and a probe is the dearest of
 // handshakes. So in a large network they spare a vanguard that the step before came through.
 constexpr Duration kTrustInCrowd = 2s;
@@ -47,7 +46,7 @@ void VanguardWatch::check(const PinHop& pair) {
 }
 
 void VanguardWatch::keep_heartbeat() {
-  needed_until_ = context_.loop.now() + kQuietAfter;
+  needed_until_ = context_.loop.now() + kUnusedAfter;
   if (!heartbeat_.running()) await_beat();
 }
 

@@ -5,6 +5,9 @@
 
 namespace lh {
 
+// An origin that has had no visit for this long sends as little as it can.
+inline constexpr Duration kUnusedAfter = 15min;
+
 // Probes the vanguards behind one colour's guards for PinHealth, each with a circuit that ends
 // there. A stall further on may prompt one, but cannot make it fail, so the far
 // side changes no pin and no pin's share of the circuits.
@@ -20,8 +23,8 @@ class VanguardWatch {
   void check(const PinHop& pair);
   // Probes every vanguard behind it that is not known to be silent.
   void ask_all(const NodeId& guard);
-  // For a host, whose visitors cannot tell it that they do not get through. It goes on until 15
-  // minutes after the last such call or session, since it is most of what an idle host sends.
+  // For a host, whose visitors cannot tell it that they do not get through. It goes on until
+  // kUnusedAfter past the last such call or session, since it is most of what an idle host sends.
   void keep_heartbeat();
   bool has_heartbeat() const { return heartbeat_.running(); }
   // The guards or the pins may have changed.

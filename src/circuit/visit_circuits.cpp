@@ -70,17 +70,20 @@ void VisitCircuits::drop() {
   stem_ = {};
   meeting_ = {};
   trunk_.reset();
-  riding_ = rode_ = false;
+  ride_ = Ride::kNone;
   set_trunk_works(false);
 }
 
 void VisitCircuits::prepare_ride(const NodeId& seat) {
   hold(stem_, take_from_stock(seat));
-  riding_ = rode_ = true;
+  ride_ = Ride::kPrepared;
 }
 
 std::unique_ptr<Circuit> VisitCircuits::lookup_stem(const NodeId& unwanted_end) {
-  if (std::exchange(riding_, false) && stem_.circuit) return hand_over(stem_);
+  if (ride_ == Ride::kPrepared) {
+    ride_ = Ride::kLeft;
+    if (stem_.circuit) return hand_over(stem_);
+  }
   const bool first = !trunk_ || blame_ == Blame::kVanguard;
   // The stem that waits for the introduction is a step ahead of any new one.
   if (blame_ == Blame::kLaterHop && stem_.circuit && stem_.circuit->last_hop() != unwanted_end) {
@@ -147,7 +150,10 @@ VisitCircuits::Rendezvous VisitCircuits::rendezvous() {
   OfferedRelays& offered = offered_->points;
   const auto listed = [this] { return origin_.settled().find(meeting_.circuit->last_hop()); };
   // The try after a ride needs no new trunk, since the descriptor has just come by this one.
-  if (!riding_ && std::exchange(rode_, false) && !stem_.circuit) fork(stem_);
+  if (ride_ == Ride::kLeft) {
+    ride_ = Ride::kNone;
+    if (!stem_.circuit) fork(stem_);
+  }
   if (!is_of_use(stem_)) hold(stem_, take_from_stock({}));
   const RelayInfo* again = offered.again(origin_.settled());
   const RelayInfo* proven = origin_.settled().find(proven_);

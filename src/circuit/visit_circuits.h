@@ -76,10 +76,9 @@ class VisitCircuits {
   Time trunk_taken_{};
   Spare stem_;
   Spare meeting_;
-  // `stem_` is for the lookup.
-  bool riding_ = false;
-  // From a ride until the next try.
-  bool rode_ = false;
+  // While a ride is prepared, `stem_` is for the lookup. It has left until the next try.
+  enum class Ride : std::uint8_t { kNone, kPrepared, kLeft };
+  Ride ride_ = Ride::kNone;
   bool trunk_works_ = false;
   int tries_in_strain_ = 0;
   // What the last delay on the present trunk was put down to.

@@ -3,11 +3,6 @@
 #include "client/call_verdict.h"
 
 namespace lh {
-namespace {
-
-constexpr Duration kLongestConnect = 20s;
-
-}  // namespace
 
 Check::Check(Visits& visits, const ServiceKey& service, std::optional<std::uint16_t> port)
     : visits_(visits), started_(visits.origin().loop().now()), deadline_(visits.origin().loop()) {
@@ -21,7 +16,9 @@ Check::Check(Visits& visits, const ServiceKey& service, std::optional<std::uint1
 
 void Check::connect(const ServiceKey& service, Meeting& meeting, std::uint16_t port) {
   tunnel_ = visits_.open_session(service, meeting);
-  deadline_.start(kLongestConnect, [this] { finish(Failure{Fault::kTimeout, visits_.trouble()}); });
+  deadline_.start(kWaitForSlowHost, [this] {
+    finish(Failure{Fault::kTimeout, visits_.trouble()});
+  });
   tunnel_->open(port, {}, [this](OpenOutcome outcome) {
     using Event = CallEvidence::Event;
     const auto fail = [this](Event event) { finish(verdict({event}, visits_.origin().random())); };

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/backoff.h"
 #include "directory/instances.h"
 #include "roster/parameters.h"
 
@@ -13,9 +12,6 @@ namespace {
 constexpr Duration kResumePause = 1s;
 // After this much silence, another host may have taken the place of a session's own.
 constexpr Duration kTrustedFor = 10s;
-// Between searches for a second circuit, which cannot help if a guard is what is slow.
-constexpr Duration kFirstSearchGap = 5s;
-constexpr Duration kLongestSearchGap = 5min;
 
 // One of a period that is still over an allowance away was found by a fast clock, and the owner
 // need not have published for that period yet.
@@ -71,7 +67,7 @@ Contact::~Contact() {
 
 bool Contact::takes_calls() const {
   if (over_ || keys_.superseded() || (tunnel_ && !tunnel_->accepts_streams())) return false;
-  if ((resuming_ && has_others_) || (tunnel_ && tunnel_->is_backlogged())) return false;
+  if ((is_resuming() && has_others_) || (tunnel_ && tunnel_->is_backlogged())) return false;
   const auto has_no_stream = [](const Call* call) { return !call->stream_; };
   return streams() + std::ranges::count_if(calls_, has_no_stream) < kMostClientStreams;
 }
@@ -220,7 +216,6 @@ void Contact::resume(Visit::Run if_draining) {
     over_ = true;
     return;
   }
-  resuming_ = true;
   second_visit_.reset();
   retry_.stop();
   visit_ = revisit(if_draining);
@@ -255,7 +250,6 @@ void Contact::resume_failed(const Failure& failure, Visit::Run if_draining) {
 }
 
 void Contact::stop_resuming() {
-  resuming_ = false;
   retry_.stop();
   visit_.reset();
 }
@@ -266,12 +260,9 @@ bool Contact::link_to_guard_is_full() const {
          visits_.origin().has_queue_to_guard(other(colour_of(visitor_.service)));
 }
 
-// It is a hedge, so a client makes none while the network is what is full.
 void Contact::seek_second_circuit() {
-  if (resuming_ || second_visit_ || leaving_visit_ || now() < next_search_) return;
-  if (link_to_guard_is_full()) return;
-  if (!visits_.origin().hedger(other(colour_of(visitor_.service))).allow()) return;
-  next_search_ = now() + doubled(kFirstSearchGap, searches_++, kLongestSearchGap);
+  if (is_resuming() || second_visit_ || leaving_visit_ || link_to_guard_is_full()) return;
+  if (!visits_.origin().hedger(other(colour_of(visitor_.service))).allow(second_circuits_)) return;
   second_visit_ = revisit(Visit::Run::kDraining);
   second_visit_->on_met = [this](Meeting& meeting) {
     second_visit_.reset();
@@ -308,7 +299,7 @@ void Contact::settle() {
   }
   // A new visit takes no longer than a resume, and does not need this instance to be alive.
   for (auto call = calls_.end();
-       resuming_ && has_others_ &&
+       is_resuming() && has_others_ &&
        (call = std::ranges::find(calls_, false, &Call::committed_)) != calls_.end();) {
     strand(**call);
   }
@@ -337,7 +328,7 @@ Bytes Contact::request_of(const Call& call) const {
 
 // A request that has left can go to no other host, should this one have been lost unnoticed.
 bool Contact::may_send_with_open(const Call& call) const {
-  if (resuming_ || shares_) return false;
+  if (is_resuming() || shares_) return false;
   if (tunnel_->is_legacy()) return now() < confirmed_ + kTrustedFor;
   return (call.writes_ahead && !has_others_) ||
          now() < tunnel_->last_heard().value_or(confirmed_) + kTrustedFor;
@@ -346,7 +337,7 @@ bool Contact::may_send_with_open(const Call& call) const {
 void Contact::serve(Call& call) {
   if (!tunnel_->accepts_streams()) return strand(call);
   const std::uint16_t port = call.destination_.port;
-  if (visits_.quick_connect() && open_port_ == port && !resuming_) return confirm(call);
+  if (visits_.quick_connect() && open_port_ == port && !is_resuming()) return confirm(call);
   const Bytes request = may_send_with_open(call) ? request_of(call) : Bytes();
   if (!request.empty()) return open(call, request);
   has_others_ ? ask(call) : open(call, {});

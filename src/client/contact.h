@@ -43,6 +43,7 @@ class Contact {
   bool has_sent(const Call& call) const {
     return call.sent_early_ > 0 || (&call == first_ && early_ && !early_->sent().empty());
   }
+  bool is_resuming() const { return tunnel_ && (visit_ || retry_.running()); }
   KeyWatch::Network watched_network();
   void met(Meeting& meeting);
   void open_promised(std::uint16_t port, ByteSpan sent);
@@ -81,8 +82,7 @@ class Contact {
   std::unique_ptr<Visit> second_visit_;
   // For one that is to replace it. Unlike a resume, it goes on when the old circuit speaks.
   std::unique_ptr<Visit> leaving_visit_;
-  int searches_ = 0;
-  Time next_search_{};
+  Hedger::Series second_circuits_;
   // The session's instance, and its entry in the descriptor by which it was last met.
   InstanceId instance_;
   Fetched home_;
@@ -104,7 +104,6 @@ class Contact {
   // When the host last greeted, answered an Ask or confirmed an Open.
   Time confirmed_{};
   std::size_t calls_taken_ = 0;
-  bool resuming_ = false;
   bool over_ = false;
   bool settling_ = false;
   KeyWatch keys_;

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "circuit/pace.h"
+
 namespace lh {
 namespace {
 
@@ -12,7 +14,6 @@ namespace {
 constexpr Duration kMostQueue = 400ms;
 // A batch that nobody waits behind needs no echo, and ends after this.
 constexpr Duration kBatchLasts = 1s;
-constexpr Duration kQueueRemembered = 10s;
 constexpr std::size_t kMostBatch = 1 << 16;
 // The guard may have changed.
 constexpr Duration kAskAgain = 1s;
@@ -45,7 +46,7 @@ void LinePace::renew_batch() {
   const Time now = scheduler_.now();
   if (now < batch_began_ + kBatchLasts) return;
   batch_ = std::min(batch_, std::max(kFirstBatch, 2 * begun_));
-  if (now >= batch_began_ + kQueueRemembered) {
+  if (now >= batch_began_ + Pace::kLagLasts) {
     batch_ = kFirstBatch;
     standing_ = {};
   }

@@ -127,7 +127,7 @@ Verdict verdict(const Evidence& evidence, Time now) {
   if (evidence.busy()) {
     if (evidence.resume_held) return unanswered(kLongestVisit, Fault::kBusy, now);
     const Duration woke = evidence.host_woke.value_or(evidence.started) - evidence.started;
-    return unanswered(std::max(kBusyAfter, woke + kBacklogLasts), Fault::kBusy, now);
+    return unanswered(std::max(kLongestWaitForTurn, woke + kBacklogLasts), Fault::kBusy, now);
   }
   // A live host may be refused its circuits too, so then no lease's end counts. A visit that a
   // point holds has cost nearly all that it will, and goes on.

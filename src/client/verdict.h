@@ -122,8 +122,8 @@ struct Verdict {
 inline constexpr Duration kLongestVisit = 30s;
 // For an error that has evidence, so that it is told within 8 s. A slow line gets longer.
 inline constexpr Duration kErrorAfter = 7900ms;
-inline constexpr Duration kBusyAfter = 7500ms;
-// Earlier than any other `overloaded`, so that a visit which is told by then has sent nothing.
+// At the client, or at a busy host. It is earlier than any other `overloaded`, so that a visit
+// which is told that by then has sent nothing.
 inline constexpr Duration kLongestWaitForTurn = 7500ms;
 // A host that stops is often started again, or has a standby. A quorum is asked after this.
 inline constexpr Duration kWaitForSuccessor = 7s;

@@ -45,14 +45,13 @@ Visit::Visit(Scheduler& scheduler, Random& random, std::unique_ptr<VisitPort> po
       aim_(aim),
       evidence_{.started = scheduler.now()},
       lookup_timer_(scheduler),
-      attempt_timer_(scheduler),
       step_(port_->hedger(), {.can_hedge = [this] { return can_launch(); },
                               .hedge = [this] { ++progress_.hedges, launch(); },
                               .suspect = [this] { return suspect(); },
                               .widens = [this] { return !busy_; },
                               .on_round = [this](bool hedged) { end_round(hedged); }}),
       review_timer_(scheduler) {
-  review_timer_.start(kBusyAfter, [this] { review(); });
+  review_timer_.start(kLongestWaitForTurn, [this] { review(); });
   scheduler_.defer(lifetime_.guard([this] { queue(); }));
 }
 
@@ -64,7 +63,9 @@ void Visit::queue() {
   }
   if (!port_->ready()) return lookup_timer_.start(kReadyPoll, [this] { queue(); });
   port_->on_turned_back = [this, queued = scheduler_.now()] {
-    turn_back();
+    drop_work();
+    descriptor_.reset();
+    looking_ = Looking::kNo;
     evidence_.queued = queued;
     port_->await_turn([this] { begin(); });
   };
@@ -72,16 +73,13 @@ void Visit::queue() {
   port_->await_turn([this] { begin(); });
 }
 
-void Visit::turn_back() {
+void Visit::drop_work() {
   lookup_timer_.stop();
-  attempt_timer_.stop();
   step_.stop();
-  ride_timer_.stop();
+  awaits_ride_ = false;
   ride_.reset();
   tries_.clear();
   points_ = {};
-  descriptor_.reset();
-  looking_ = false;
 }
 
 void Visit::begin() {
@@ -100,13 +98,13 @@ void Visit::ride() {
   if (!ride_) return;
   const auto drop = [this](const auto& /*why*/) {
     ride_.reset();
-    if (ride_timer_.running()) go_on_without_ride();
+    if (awaits_ride_) go_on_without_ride();
   };
   ride_->on_busy = drop;
   ride_->on_refused = drop;
   ride_->on_failed = drop;
   ride_->on_late = [this](Attempt::Late /*late*/) {
-    if (ride_timer_.running() && port_->hedger().allow()) go_on_without_ride();
+    if (awaits_ride_ && port_->hedger().allow()) go_on_without_ride();
   };
   ride_->on_met = [this, drop](Meeting& meeting) {
     // Only the instance that serves alone has points at seats.
@@ -116,7 +114,7 @@ void Visit::ride() {
 }
 
 void Visit::go_on_without_ride() {
-  ride_timer_.stop();
+  awaits_ride_ = false;
   ++setbacks_;
   launch();
   plan();
@@ -131,8 +129,7 @@ void Visit::meet(Meeting& meeting, const InstanceId& instance) {
 }
 
 void Visit::look_up(bool quorum) {
-  looking_ = true;
-  awaits_second_ = !quorum;
+  looking_ = quorum ? Looking::kAgain : Looking::kForSecondSeat;
   port_->look_up(quorum, std::bind_front(&Visit::take_hint, this),
                  [this, began = scheduler_.now(), first = !descriptor_](Outcome outcome) {
                    evidence_.last_lookup = {outcome, began};
@@ -144,8 +141,7 @@ void Visit::look_up(bool quorum) {
 
 // Asks one seat for anything newer. That decides no error, and leads to no lower revision.
 void Visit::poll() {
-  looking_ = true;
-  awaits_second_ = false;
+  looking_ = Looking::kAgain;
   port_->look_up(false, std::bind_front(&Visit::take_hint, this),
                  [this, began = scheduler_.now()](Outcome outcome) {
                    evidence_.last_poll = began;
@@ -159,8 +155,9 @@ bool Visit::may_have_way() {
 }
 
 void Visit::look_again() {
-  // The first lookup may wait long for a second seat, and would not see newer points meanwhile.
-  if (looking_ && (!awaits_second_ || !evidence().points || may_have_way())) return;
+  if (looking_ == Looking::kAgain) return;
+  // That lookup would not see newer points meanwhile.
+  if (looking_ == Looking::kForSecondSeat && (!evidence().points || may_have_way())) return;
   // A cached descriptor is doubted at the first setback, and a fresh one at the second. Under
   // strain setbacks say little about it.
   if (evidence_.lookups > 0 && (setbacks_ < 2 || port_->strained()) && may_have_way()) return;
@@ -224,11 +221,12 @@ void Visit::adopt(const Fetched& descriptor) {
       points_.replace(instances_in(descriptor), aim_.last, random_,
                       [this](const NodeId& relay) { return port_->is_late(relay); });
   std::erase_if(tries_, [&](const Try& entry) { return !points_.lists(entry.point); });
-  ride_timer_.stop();
+  awaits_ride_ = false;
   if (ride_ && ride_->board(descriptor) && first) {
     ++progress_.attempts;
     progress_.introduced = elapsed();
-    return ride_timer_.start(port_->patience(kToGreeting - kToPoint), [this] {
+    awaits_ride_ = true;
+    return step_.go_on_at(scheduler_.now() + port_->patience(kToGreeting - kToPoint), [this] {
       ride_->suspect();
       go_on_without_ride();
     });
@@ -238,7 +236,7 @@ void Visit::adopt(const Fetched& descriptor) {
 }
 
 void Visit::looked_up(Outcome outcome) {
-  looking_ = false;
+  looking_ = Looking::kNo;
   ++evidence_.lookups;
   confirmed_ = confirmed_ || outcome != Outcome::kNoQuorum;
   last_looked_ = scheduler_.now();
@@ -420,12 +418,11 @@ void Visit::replace(Try& entry) {
 
 // Sets the timer for the next attempt: when a point wakes, or when all under way are overdue.
 void Visit::plan() {
-  attempt_timer_.stop();
   step_.stop();
   if (progress_.attempts >= kMostAttempts) return;
   if (!tries_.empty()) return step_.expect_at(std::ranges::max_element(tries_, {}, &Try::due)->due);
   if (const auto wake = points_.next_wake()) {
-    attempt_timer_.start_at(std::max(*wake, next_attempt()), [this] {
+    step_.go_on_at(std::max(*wake, next_attempt()), [this] {
       launch();
       plan();
     });

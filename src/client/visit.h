@@ -140,7 +140,7 @@ class Visit {
 
   void queue();
   void begin();
-  void turn_back();
+  void drop_work();
   void ride();
   void go_on_without_ride();
   void meet(Meeting& meeting, const InstanceId& instance);
@@ -193,13 +193,16 @@ class Visit {
   std::optional<Fetched> descriptor_;
   // The best that the lookup under way has found, unless that is the descriptor in use.
   std::optional<Fetched> passed_over_;
-  bool looking_ = false;
-  bool awaits_second_ = false;
+  // The first lookup has its hint from one seat, and may then wait long for a second.
+  enum class Looking : std::uint8_t { kNo, kForSecondSeat, kAgain };
+  Looking looking_ = Looking::kNo;
   // A quorum has answered.
   bool confirmed_ = false;
   std::optional<Time> last_looked_;
 
   std::unique_ptr<Attempt> ride_;
+  // Its greeting is expected, and nothing else is tried.
+  bool awaits_ride_ = false;
   Points points_;
   std::list<Try> tries_;
   // Failed attempts and rounds of hedges.
@@ -211,11 +214,7 @@ class Visit {
   // How long the service's side last asked for, unless a point has missed the host since.
   std::optional<Duration> busy_;
 
-  // While it runs, the ride's greeting is expected and nothing else is tried.
-  Timer ride_timer_{scheduler_};
   Timer lookup_timer_;
-  // For when a point wakes, while no attempt is under way.
-  Timer attempt_timer_;
   Hedger::Step step_;
   Timer review_timer_;
   Lifetime lifetime_;

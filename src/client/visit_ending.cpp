@@ -24,7 +24,7 @@ const Evidence& Visit::evidence() {
   evidence_.overloaded = port_->overloaded();
   if (!evidence_.queued) evidence_.own_path = std::max(evidence_.own_path, port_->own_path());
   evidence_.patience = std::max(evidence_.patience, port_->measured_patience(kToPoint));
-  evidence_.held = ride_timer_.running() || std::ranges::any_of(tries_, &Try::reached_point);
+  evidence_.held = awaits_ride_ || std::ranges::any_of(tries_, &Try::reached_point);
   const auto awaited = [](const Try& it) { return it.reached_point && it.expiry.running(); };
   evidence_.resume_held = aim_.only && std::ranges::any_of(tries_, awaited);
   evidence_.request_sent = port_->has_sent_request();
@@ -41,14 +41,8 @@ void Visit::review() {
 }
 
 void Visit::stop() {
-  lookup_timer_.stop();
-  attempt_timer_.stop();
-  step_.stop();
   review_timer_.stop();
-  ride_timer_.stop();
-  ride_.reset();
-  tries_.clear();
-  points_ = {};
+  drop_work();
   port_.reset();
 }
 

@@ -68,7 +68,7 @@ class Visits::Port final : public VisitPort {
   }
 
   void use_for_lookups(std::optional<Period> period) {
-    under_way_ = for_lookups_ = true;
+    for_lookups_ = true;
     period_ = period;
   }
 
@@ -107,7 +107,7 @@ class Visits::Port final : public VisitPort {
     }
     // Newer visits must not bury work that is under way. Among themselves the newest goes first, so
     // that in an overload those that are served have not waited.
-    if (under_way_) {
+    if (request_.resume || for_lookups_) {
       const auto work = request_.resume ? LinePace::Work::kResume : LinePace::Work::kLookup;
       return ticket_.enter(Loop::kResumes, Intake::Ticket::Place::kLast,
                            [this, work, begin = std::move(begin)] { turn_.await(work, begin); });
@@ -224,7 +224,6 @@ class Visits::Port final : public VisitPort {
   Visitor visitor_;
   std::optional<Fetched> home_;
   Introducer::Request request_;
-  bool under_way_ = request_.resume.has_value();
   bool for_lookups_ = false;
   std::optional<Period> period_;
   LinePace::Turn turn_;

@@ -9,7 +9,6 @@
 namespace lh {
 namespace {
 
-constexpr Duration kMemory = 10s;
 // Of the mean, when echoes follow each other closely. After a long gap the newest has all of it.
 constexpr double kNewestWeight = 0.25;
 // So that a few prompt answers outweigh one stall.

@@ -24,6 +24,9 @@ class PinHealth {
  public:
   enum class Verdict : std::uint8_t { kPrompt, kLate, kSilent };
 
+  // How long an echo counts.
+  static constexpr Duration kMemory = 10s;
+
   // A pin is late when its lateness is over `limit`.
   PinHealth(const Scheduler& clock, Duration limit) : clock_(clock), limit_(limit) {}
 

@@ -12,7 +12,6 @@ constexpr double kIdle = 20;
 // More than a delayed acknowledgement adds to TCP's round trip.
 constexpr Duration kLeastQueue = 50ms;
 constexpr Duration kQueueLasts = 20s;
-constexpr Duration kUsualMemory = 10s;
 // More than one visit leaves on a link whose room is untested.
 constexpr Duration kBacklogOfTransfer = 5s;
 
@@ -31,13 +30,13 @@ void PinLoad::note_answer(const NodeId& guard, bool prompt) {
   Record& record = records_[guard];
   const Time now = clock_.now();
   // One answer after a long gap says little of that gap.
-  const Duration gap = std::min(now - std::exchange(record.answered, now), kUsualMemory / 10);
-  if (!prompt) record.late_until = now + kUsualMemory;
+  const Duration gap = std::min(now - std::exchange(record.answered, now), PinHealth::kMemory / 10);
+  if (!prompt) record.late_until = now + PinHealth::kMemory;
   // All guards lead to the same vanguards, so this load may be why one is late behind another.
   if (std::ranges::any_of(records_, [now](const auto& it) { return now < it.second.late_until; }))
     return;
   record.usual +=
-      (links_.load(guard).rate - record.usual) * in_seconds(gap) / in_seconds(kUsualMemory);
+      (links_.load(guard).rate - record.usual) * in_seconds(gap) / in_seconds(PinHealth::kMemory);
 }
 
 bool PinLoad::is_usual(const NodeId& guard, double load) {

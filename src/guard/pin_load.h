@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "guard/pin_health.h"
 #include "link/links.h"
 
 namespace lh {
