@@ -20,6 +20,7 @@
 #include "relay/relay.h"
 #include "roster/classes.h"
 #include "system/folder_owner.h"
+#include "system/this_process.h"
 
 namespace lh {
 namespace {
@@ -208,6 +209,7 @@ int run_relay(const Arguments& arguments) {
   const auto metrics_address = read_metrics_address(arguments);
   Daemon daemon(arguments, "relay");
   daemon.watch_disk();
+  daemon.loop().count_stalls(time_on_run_queue);
   Relay relay(daemon.loop(), options);
   std::list<NameFollower> followers;
   for (std::size_t i = 0; const Setting& address : addresses_of_relay(arguments)) {

@@ -46,8 +46,8 @@ class Loop : public Scheduler {
   virtual std::unique_ptr<Store> open_store(const Path& file, std::size_t most_bytes) = 0;
 
   // When the thread last went on after standing still for kStall, in one task or past its wake-up.
-  // More work makes more tasks and no longer ones, so no load causes that. Nor does a spent CPU
-  // quota, whose period is a second at most.
+  // No load causes that: more work makes no task longer, a wait for a processor does not count,
+  // and a CPU quota's period is a second at most. See SystemLoop::count_stalls.
   static constexpr Duration kStall = 1500ms;
   Time stalled_at() const { return stalled_at_; }
 

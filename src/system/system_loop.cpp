@@ -17,8 +17,10 @@ struct SystemLoop::State {
   std::atomic<Time> clock_stopped_at = Time::max();
   std::deque<Task> round;
   Time task_began;
-  // At the last long pause.
+  TimeQueued read_queued = nullptr;
+  // The last reading, and when the next is due.
   Duration queued{};
+  Time next_reading{};
   std::optional<Workers> disk;
   std::optional<std::vector<std::pair<Task, Task>>> held_disk_work;
 
@@ -144,14 +146,18 @@ void SystemLoop::run_deferred() {
   }
 }
 
+void SystemLoop::count_stalls(TimeQueued queued) { state_->read_queued = queued; }
+
 // A thread of low priority waits for a processor the longer the more it works, so that wait is no
-// stall. All of it since the last long pause is taken off, which spares a look in normal life.
+// stall. It is too dear to read after each task, so the waits just before a pause come off it too.
 void SystemLoop::end_task() {
   State& state = *state_;
+  if (state.read_queued == nullptr) return;
   const Time ended = now();
   const Time began = std::exchange(state.task_began, ended);
-  if (ended - began <= kStall) return;
-  if (const auto queued = time_on_run_queue())
+  if (ended < state.next_reading) return;
+  state.next_reading = ended + kStall / 4;
+  if (const auto queued = state.read_queued())
     note_pause(began + *queued - std::exchange(state.queued, *queued), ended);
   // A wait during that look is in the count already, and must not pass for the next task's.
   state.task_began = now();

@@ -40,6 +40,10 @@ class SystemLoop : public Loop, public DiskHold {
   std::unique_ptr<Workers::Pool> start_threads(std::size_t count, Workers::Use use) override;
   std::unique_ptr<Store> open_store(const Path& file, std::size_t most_bytes) override;
 
+  // For `stalled_at`, which only a relay needs. `queued` is `time_on_run_queue`, except in tests.
+  using TimeQueued = std::optional<Duration> (*)();
+  void count_stalls(TimeQueued queued);
+
   // Takes over a connected socket.
   std::unique_ptr<Socket> adopt(int descriptor);
   // Of our own network namespace, on Linux.

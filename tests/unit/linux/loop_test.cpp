@@ -12,6 +12,7 @@
 #include "support/run_loop.h"
 #include "support/temp_folder.h"
 #include "system/system_loop.h"
+#include "system/this_process.h"
 
 namespace lh {
 namespace {
@@ -29,6 +30,7 @@ struct Pair {
 
 TEST(LoopStall, IsOneLongTaskAndNeverManyShortOnes) {
   SystemLoop loop;
+  loop.count_stalls(time_on_run_queue);
   Time last = loop.now();
   Duration longest{};
   for (int task = 0; task < 20; ++task) {
@@ -49,6 +51,27 @@ TEST(LoopStall, IsOneLongTaskAndNeverManyShortOnes) {
     loop.run_ready();
   }
   EXPECT_GT(loop.stalled_at(), last);
+}
+
+TEST(LoopStall, LeavesOutItsOwnWaitForAProcessorAndNoMuchEarlierOne) {
+  static Duration queued{};
+  SystemLoop loop;
+  loop.count_stalls([] { return std::optional(queued); });
+  const auto stalls = [&](Duration pause, Duration of_it_queued) {
+    Time began;
+    Time stalled_at;
+    loop.defer([&] {
+      began = loop.now();
+      std::this_thread::sleep_for(pause);
+      queued += of_it_queued;
+    });
+    loop.defer([&] { stalled_at = loop.stalled_at(); });
+    loop.run_ready();
+    return stalled_at > began;
+  };
+  EXPECT_FALSE(stalls(Loop::kStall + 10ms, 1h));
+  EXPECT_FALSE(stalls(Loop::kStall / 3, 1h));
+  EXPECT_TRUE(stalls(Loop::kStall + 10ms, 0s));
 }
 
 // The wait is long enough to need the alarm.
