@@ -5,7 +5,6 @@
 namespace lh {
 namespace {
 
-constexpr Duration kPoll = 100ms;
 // Before another draw. The more visits lose, the less often each may ask.
 constexpr Duration kLeastPause = 1s;
 constexpr Duration kMostPause = 6s;
@@ -43,7 +42,7 @@ void VisitAdmission::await(Task begin) {
 
 // The guard may change meanwhile, and then the next one is asked.
 void VisitAdmission::review() {
-  poll_.start(kPoll, [this] { review(); });
+  poll_.start(kRoomPoll, [this] { review(); });
   const Time now = origin_.loop().now();
   const auto trunk = origin_.guard_trunk(colour_);
   const bool known = trunk && trunk->is_just_told();

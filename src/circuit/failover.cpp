@@ -11,7 +11,6 @@ namespace {
 // Between looks at a pin whose echo is overdue.
 constexpr Duration kLookGap = 50ms;
 constexpr Duration kTrialGap = 5s;
-constexpr double kPartsOfWeight = 4;
 // A guard is tested again before the load has used up its room, and for more than that needs.
 constexpr double kProofAhead = 1.5;
 constexpr double kProofTimesLoad = 4;
@@ -84,12 +83,8 @@ void Failover::note_return(const NodeId& guard) {
 
 // This node's own load may have silenced it, and must move nothing for longer.
 void Failover::note_return(const PinHop& vanguard) {
-  const double load = context_.links.load(vanguard.guard).peak;
-  if (!load_.is_usual(vanguard.guard, load) || !load_.has_room(vanguard.guard, load) ||
-      load_.is_heavy_beside(vanguard.guard) || load_.has_other_loops() ||
-      load + load_.peak_beside(vanguard.guard) >= most_load(vanguard)) {
+  if (load_.may_explain(vanguard, weight_of(vanguard), context_.links.load(vanguard.guard).peak))
     return;
-  }
   if (context_.is_steady() && choice_.alternative(vanguard) != nullptr)
     choice_.pass_over(vanguard, policy_.hold);
 }
@@ -104,10 +99,10 @@ Duration Failover::grace(const PinHop& pin) const {
 }
 
 // A bridge has no weight.
-double Failover::most_load(const PinHop& pin) const {
+std::uint32_t Failover::weight_of(const PinHop& pin) const {
   const bool is_bridge = pin.is_guard() && choice_.uses_bridges();
   const RelayInfo* listed = is_bridge ? nullptr : roster_->find(pin.relay);
-  return (listed != nullptr ? listed->weight : kLeastGuardWeight) / kPartsOfWeight;
+  return listed != nullptr ? listed->weight : kLeastGuardWeight;
 }
 
 void Failover::asked(Trunk& trunk, Duration own_delay) {
@@ -185,7 +180,6 @@ bool Failover::awaits_guard(const PinHop& pin) const {
 }
 
 bool Failover::is_excused(const PinHop& pin) const {
-  if (load_.has_other_loops()) return true;
   // Nobody is waiting, and idle clients are so many that their trials would be a load of their own.
   if (context_.followers.empty() && context_.carriers.empty()) return true;
   // In an overload every pin is late, and moves would only add to it.
@@ -214,15 +208,11 @@ bool Failover::may_dial(const NodeId& late_guard) const {
 
 // False if the lateness may be this node's own doing.
 bool Failover::begin_trial(const PinHop& pin, const RelayInfo& other) {
-  // The link's own mean would lag behind a sudden load.
   const double lately = static_cast<double>(cells_since_late(pin)) /
                         in_seconds(std::max(now() - suspects_.at(pin).since, kLookGap));
-  const Links::Load link = context_.links.load(pin.guard);
-  const double load = std::max(link.peak, lately);
-  if (!load_.is_usual(pin.guard, std::max(link.rate, lately))) return false;
-  if (!load_.has_room(pin.guard, load) || load_.is_heavy_beside(pin.guard)) return false;
-  if (load + (pin.is_guard() ? 0 : load_.peak_beside(pin.guard)) >= most_load(pin)) return false;
+  if (load_.may_explain(pin, weight_of(pin), lately)) return false;
   if (pin.is_guard() && !context_.links.quickest(other.id) && !may_dial(pin.guard)) return false;
+  const double load = std::max(context_.links.load(pin.guard).peak, lately);
   const double rate = std::max(2 * load, policy_.least_rate);
   const PinHop rival{pin.is_guard() ? other.id : pin.guard, other.id};
   // It must save half of the delay. If it is late by its own standard, the queue is everywhere.
@@ -255,7 +245,7 @@ void Failover::prove_room(const PinHop& guard) {
   if (history.proof || now() < history.next_proof || !lacks_room(guard.guard)) return;
   const double load = context_.links.load(guard.guard).peak;
   const RelayInfo* relay = choice_.find(guard.guard);
-  if (relay == nullptr || load >= most_load(guard) || load_.longest_queue() > 0s ||
+  if (relay == nullptr || load >= load_.most_load(weight_of(guard)) || load_.longest_queue() > 0s ||
       health_.verdict(guard) != PinHealth::Verdict::kPrompt || is_excused(guard)) {
     return;
   }

@@ -9,8 +9,7 @@ namespace lh {
 // Follows the echoes of one colour's pins for PinHealth, and has a late pin passed over.
 //
 // The far side chooses an origin's load, and must not be able to move it. So a late pin is left
-// only while this node's load is as usual, under half of what the guard has been seen to carry and
-// a quarter of the pin's weight, and once another has been prompt and carried twice that load.
+// only if PinLoad rules that load out, and once another has been prompt and carried twice as much.
 // Whatever the far side's load fills, be it the pin or this node's line, fails one of those tests.
 class Failover {
  public:
@@ -69,7 +68,7 @@ class Failover {
   Time now() const { return context_.loop.now(); }
   Duration quickest(const PinHop& pin) const;
   Duration grace(const PinHop& pin) const;
-  double most_load(const PinHop& pin) const;
+  std::uint32_t weight_of(const PinHop& pin) const;
   void asked(Trunk& trunk, Duration own_delay);
   void answered(Trunk& trunk, Duration taken);
   void review_after(const PinHop& pin, Duration wait);

@@ -219,7 +219,8 @@ class Origin {
   void keep_trunks(Colour colour);
   void revise();
   void settle();
-  bool uses_changed_relay() const;
+  void follow_settled();
+  bool uses_any(const std::function<bool(const NodeId&)>& of_these) const;
   void update_pins();
   void tick();
   bool is_unused() const;
@@ -241,8 +242,8 @@ class Origin {
                                                         options_.pass_solvers};
   RosterView roster_;
   const std::shared_ptr<SettledRoster> settled_;
-  // What `on_settled_changed` last told of.
-  std::weak_ptr<const Roster> told_;
+  // The version that `on_settled_changed` last told of.
+  std::optional<std::size_t> told_;
   Timer settle_{loop_};
   Pins pins_;
   std::optional<SavedFile> pins_file_;

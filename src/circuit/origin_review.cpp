@@ -8,19 +8,9 @@
 #include "roster/format1.h"
 #include "roster/late_marks.h"
 #include "roster/rulings.h"
-#include "wire/codec.h"
 #include "wire/stored.h"
 
 namespace lh {
-namespace {
-
-// A host's circuit to a point would keep it for hours, and no visitor can see which point that is.
-bool has_late_middle(const Roster& settled, const std::vector<NodeId>& path) {
-  const RelayInfo* before_last = settled.find(path[path.size() - 2]);
-  return before_last != nullptr && usable(*before_last, Purpose::kMiddle) && is_late(*before_last);
-}
-
-}  // namespace
 
 bool Origin::are_pins_sound(Colour colour, const std::vector<NodeId>& path) const {
   const RelayInfo* vanguard = roster_->find(path[1]);
@@ -46,6 +36,9 @@ Pins::Needs Origin::needs() const {
 }
 
 void Origin::review() {
+  record_unfit_pins();
+  settle();
+  update_pins();
   revise();
   for (const Colour colour : kColours) keep_trunks(colour);
 }
@@ -62,25 +55,15 @@ void Origin::keep_trunks(Colour colour) {
 }
 
 void Origin::revise() {
-  record_unfit_pins();
-  settle();
-  update_pins();
   feeds_.review();
   for (VanguardWatch& watch : vanguards_) watch.review();
   for (StemPool& pool : stems_) pool.review();
   for (const CircuitContext& context : contexts_) {
     for (Circuit* circuit : context.followers) {
-      const std::vector<NodeId>& path = circuit->path();
-      const auto leaves = [&](const PinHop& pin) {
-        return options_.kind != Kind::kHost || !circuit->built() || !choice_.keeps_points(pin);
-      };
-      const PinHop vanguard{path[0], path[1]};
-      if ((choice_.stood_in_for(path[0]) && leaves(PinHop::of_guard(path[0]))) ||
-          guards_.is_given_up(path[0]) ||
-          (context.is_steady() && choice_.avoids(vanguard) && leaves(vanguard)) ||
-          has_late_middle(settled(), path)) {
-        circuit->abandon();
-      }
+      const PinChoice::Standing standing{
+          .holds_point = options_.kind == Kind::kHost && circuit->built(),
+          .awaits_guard = guards_.is_awaited(circuit->path()[0])};
+      if (choice_.evicts(circuit->path(), standing)) circuit->abandon();
     }
   }
   leave_banned_relays();
@@ -117,30 +100,42 @@ void Origin::settle() {
   settled_->follow(roster_.chain(), roster_.now());
   if (const auto next = settled_->next_change()) {
     const Duration wait = *next - roster_.now();
-    if (is_idle() && !uses_changed_relay()) {
+    const auto will_change = [this](const NodeId& id) {
+      return differ_in_fitness(settled(), *roster_.current(), id);
+    };
+    if (is_idle() && !uses_any(will_change)) {
       settle_.start_deferrable(wait, [this] { settle(); });
     } else {
-      settle_.start(wait, [this] { revise(); });
+      settle_.start(wait, [this] { follow_settled(); });
     }
   }
-  if (std::exchange(told_, settled_->current()).lock() != settled_->current()) on_settled_changed();
+  if (std::exchange(told_, settled_->version()) != settled_->version()) on_settled_changed();
 }
 
-// Whether a change that has yet to settle could end one of its circuits.
-bool Origin::uses_changed_relay() const {
-  const auto has_changed = [this](const NodeId& id) {
-    const RelayInfo* before = settled().find(id);
-    const RelayInfo* now = roster_->find(id);
-    return before != nullptr && (now == nullptr || wire::encode(*before) != wire::encode(*now) ||
-                                 is_banned(*roster_.current(), id));
+// In a large network an entry settles every second or so, and few concern any one origin. One that
+// lacks a colour may be waiting for any relay.
+void Origin::follow_settled() {
+  const auto has_changed = [this, since = told_.value_or(0)](const NodeId& id) {
+    return settled_->has_changed(id, since);
   };
+  settle();
+  const bool is_well = std::ranges::all_of(colours_ready_, std::identity());
+  is_well && !uses_any(has_changed) ? leave_banned_relays() : revise();
+}
+
+// As a guard or vanguard, or on a circuit that `revise` could end.
+bool Origin::uses_any(const std::function<bool(const NodeId&)>& of_these) const {
   const auto crosses = [&](const Circuit* circuit) {
-    return std::ranges::any_of(circuit->path(), has_changed);
+    return std::ranges::any_of(circuit->path(), std::cref(of_these));
   };
-  return std::ranges::any_of(kColours, [&](Colour colour) {
-    return std::ranges::any_of(of_colour(contexts_, colour).followers, crosses) ||
-           of_colour(stems_, colour).any_ready(crosses);
-  });
+  const auto is_in = [&](const PinnedRelays& list) {
+    return std::ranges::any_of(list.pins, std::cref(of_these), &PinnedRelays::Pin::id);
+  };
+  return is_in(pins_.vanguards) || std::ranges::any_of(kColours, [&](Colour colour) {
+           return is_in(pins_.guards_of(colour)) ||
+                  std::ranges::any_of(of_colour(contexts_, colour).followers, crosses) ||
+                  of_colour(stems_, colour).any_of(crosses);
+         });
 }
 
 // A guard that was used but not stored would be drawn afresh at the next start. So new pins wait

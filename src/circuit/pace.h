@@ -8,6 +8,9 @@
 
 namespace lh {
 
+// Between looks by a visit that waits for its guard to have room.
+inline constexpr Duration kRoomPoll = 100ms;
+
 // What this node has measured as normal. Its own link is kept apart from the others, since a slow
 // phone makes one round trip of a step long and not all of them.
 class Pace {

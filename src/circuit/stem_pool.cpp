@@ -44,7 +44,6 @@ StemPool::StemPool(CircuitContext& context, Random& random, std::size_t least, S
       pause_(context.loop),
       leisure_(context.loop),
       empty_(context.loop),
-      restock_(context.loop),
       rest_(context.loop),
       ticket_(context.loop.intake()) {
   // Under demand every stem is taken before it is finished.
@@ -66,8 +65,8 @@ Stem StemPool::take_from_stock(const NodeId& unwanted_end, const NodeId& unwante
   context_.hedger.earn();
   if (ready_.size() <= 1 || is_short() || rest_.running()) {
     hurry();
-  } else if (!restock_.running() && ready_.size() + building_.size() <= needed()) {
-    restock_.start(kHeadStart, [this] { restock(); });
+  } else if (!pause_.running() && ready_.size() + building_.size() <= needed()) {
+    pause_.start(kHeadStart, [this] { restock(); });
   }
   const auto is_unwanted = [&](const Circuit& stem) {
     return stem.last_hop() == unwanted_end ||
@@ -132,6 +131,12 @@ void StemPool::review(bool drop_all) {
   if (source_.is_offline()) short_until_ = {};
   pause_.stop();
   replace();
+}
+
+bool StemPool::any_of(const std::function<bool(const Circuit*)>& test) const {
+  const auto passes = [&](const Entry& entry) { return test(entry.stem.circuit.get()); };
+  return std::ranges::any_of(ready_, passes) || std::ranges::any_of(building_, passes) ||
+         std::ranges::any_of(late_, passes);
 }
 
 bool StemPool::idle() const { return demand_.peak_rate(context_.loop.now()) < kIdleRate; }

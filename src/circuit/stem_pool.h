@@ -51,9 +51,7 @@ class StemPool {
   void review(bool drop_all = false);
 
   std::size_t ready() const { return ready_.size(); }
-  bool any_ready(const std::function<bool(const Circuit*)>& test) const {
-    return std::ranges::any_of(ready_, [&](auto& entry) { return test(entry.stem.circuit.get()); });
-  }
+  bool any_of(const std::function<bool(const Circuit*)>& test) const;
   // Whether its circuits have lately been getting built.
   bool works() const { return works_ || empty_.running(); }
   Callback<> on_works_changed;
@@ -111,10 +109,10 @@ class StemPool {
   Time last_needed_ = Time::min();
   Time short_until_;
   bool works_ = false;
+  // Nothing is built ahead of need while it runs.
   Timer pause_;
   Timer leisure_;
   Timer empty_;
-  Timer restock_;
   Timer rest_;
   Intake::Ticket ticket_;
   bool refill_due_ = false;

@@ -21,9 +21,10 @@ class Client {
     Socks::Replies socks_replies = Socks::Replies::kStandard;
     // See Visits::quick_connect.
     bool quick_connect = false;
-    // A first visit's hello rides in its lookup, which saves 4 of 18.5 round trips. The seat then
-    // learns that the service is public and, if it knows the address, the rendezvous point and
-    // port.
+    // A first visit's hello rides in its lookup, which saves 4 of 18.5 round trips if the host asks
+    // for it too. It is off since the seat then learns that the service is public and, if it knows
+    // the address, the rendezvous point and port. Turn it on if the client visits only well-known
+    // public services, and that wait matters more. See journal/ride.md.
     bool hello_in_lookup = false;
     // Who may use its names, and its keys for private services, besides its owner and root.
     // kUnknownUser stands for all.

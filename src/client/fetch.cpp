@@ -3,7 +3,6 @@
 namespace lh {
 namespace {
 
-constexpr Duration kReadyPoll = 200ms;
 // It waits for the client to be ready only so long.
 constexpr Duration kLatestStart = 15s;
 

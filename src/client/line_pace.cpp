@@ -17,7 +17,6 @@ constexpr Duration kBatchLasts = 1s;
 constexpr std::size_t kMostBatch = 1 << 16;
 // The guard may have changed.
 constexpr Duration kAskAgain = 1s;
-constexpr Duration kBacklogPoll = 100ms;
 
 }  // namespace
 
@@ -66,7 +65,7 @@ void LinePace::ask() {
   if (!sessions_wait() && has_backlog_()) {
     // Or all that have waited would begin at once.
     batch_ = 1;
-    return ask_.start(kBacklogPoll, [this] { ask(); });
+    return ask_.start(kRoomPoll, [this] { ask(); });
   }
   ask_.start(kAskAgain, [this] { ask(); });
   if (echo_(echoes_.guard([this](Duration queued) { hear(queued); }))) return;

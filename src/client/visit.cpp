@@ -34,7 +34,6 @@ constexpr Duration kLookupGap = 125ms;
 constexpr Duration kPollGap = 2s;
 // A host that still has a circuit to a listed point has seldom published others.
 constexpr Duration kPollGapIfRegistered = 6s;
-constexpr Duration kReadyPoll = 50ms;
 
 }  // namespace
 

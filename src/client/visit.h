@@ -10,6 +10,9 @@
 
 namespace lh {
 
+// Between looks at whether the client has joined the network.
+inline constexpr Duration kReadyPoll = 50ms;
+
 // What a visit to one service, by one identity, needs from the network. Tests supply a mock.
 class VisitPort {
  public:

@@ -43,13 +43,6 @@ GuardWatch::GuardWatch(Scheduler& scheduler, Random& random, Links& links, const
   rests_.fill({.idle_from = scheduler.now() + (restarted_ ? 0s : kIdleAfter)});
 }
 
-// A host pings its guard all the time, and a mark may be wrong.
-bool GuardWatch::is_given_up(const NodeId& guard) const {
-  const RelayInfo* relay = choice_.find(guard);
-  return spread_() > 0s && probes_.contains(guard) && relay != nullptr && !relay->up() &&
-         choice_.current(relay->colour) != relay;
-}
-
 void GuardWatch::check(const NodeId& guard) {
   const auto quiet = links_.quiet_for(guard);
   if (probes_.contains(guard)) return;
@@ -176,7 +169,9 @@ void GuardWatch::probe(const NodeId& guard) {
   const auto round_trip = links_.round_trip(guard);
   const auto quickest = links_.quickest(guard);
   const Time asked = scheduler_.now();
-  await_answer(guard, colour, asked + (round_trip ? patience(*round_trip) : kDialPatience));
+  await_answer(
+      guard, colour,
+      asked + (round_trip ? patience(due_round_trip(*relay, *round_trip)) : kDialPatience));
   links_.probe(peer_of(*relay), lifetime_.guard([=, this, &entry](bool alive) {
     // A stall can outlast the link, so the guard is judged by the next dial.
     if (!alive && load_.forget_queue(guard)) return probe(guard);
@@ -198,6 +193,16 @@ void GuardWatch::probe(const NodeId& guard) {
     probes_.erase(guard);
     outrun(colour, trip);
   }));
+}
+
+// The link's mean learns a guard's stalls, until none is overdue. A host would then stay with one
+// that hardly runs. So it allows for no more than TCP shows, unless its own load may be the cause,
+// and then for no less.
+Duration GuardWatch::due_round_trip(const RelayInfo& guard, Duration mean) {
+  if (spread_() > 0s) return mean;
+  const Duration by_tcp = links_.quickest(guard.id).value_or(mean) + links_.load(guard.id).queue;
+  const bool is_own = load_.may_explain(PinHop::of_guard(guard.id), guard.weight, 0);
+  return is_own ? std::max(mean, by_tcp) : std::min(mean, by_tcp);
 }
 
 // Not by the link's mean, which has learnt the stalls. If it is much quicker than the quickest,

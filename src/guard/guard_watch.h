@@ -18,8 +18,8 @@ class GuardWatch {
              const PinChoice& choice, PinHealth& health, std::function<Duration()> spread);
 
   const PinChoice& choice() const { return choice_; }
-  // It is marked down while a client waits for it, and another of its colour is better.
-  bool is_given_up(const NodeId& guard) const;
+  // A client is probing it. A host pings its guard all the time, so there that says nothing.
+  bool is_awaited(const NodeId& guard) const { return spread_() > 0s && probes_.contains(guard); }
   // Pings it, unless it has just been heard. If its link is gone, an idle client first rests for up
   // to the spread, since a restart of relays closes every client's links at the same moment.
   void check(const NodeId& guard);
@@ -89,6 +89,7 @@ class GuardWatch {
   bool is_marked_and_linked(const NodeId& guard) const;
   void watch_marked(const NodeId& guard);
   void probe(const NodeId& guard);
+  Duration due_round_trip(const RelayInfo& guard, Duration mean);
   bool is_prompt(Duration round_trip, Duration quickest) const;
   void pause(const NodeId& guard, Colour colour);
   void await_answer(const NodeId& guard, Colour colour, Time due);

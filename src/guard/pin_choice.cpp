@@ -177,6 +177,23 @@ bool PinChoice::stood_in_for(const NodeId& guard) const {
   return is_silent(guard) ? !none_answers(relay->colour) : yields_to_partner(guard);
 }
 
+bool PinChoice::evicts(const std::vector<NodeId>& path, Standing standing) const {
+  // Each point that broke would cost visitors more than a mild delay, and take minutes to mend.
+  const auto spares = [&](const PinHop& pin) {
+    return standing.holds_point && is_only_mildly_late(pin);
+  };
+  if (stood_in_for(path[0]) && !spares(PinHop::of_guard(path[0]))) return true;
+  // The roster's word alone may be wrong.
+  const RelayInfo* awaited = standing.awaits_guard ? find(path[0]) : nullptr;
+  if (awaited != nullptr && !awaited->up() && current(awaited->colour) != awaited) return true;
+  const PinHop vanguard{path[0], path[1]};
+  if (roster_.has_started(Capability::kSteady) && avoids(vanguard) && !spares(vanguard))
+    return true;
+  // A circuit to a point would keep its middle for hours, and no visitor sees which point that is.
+  const NodeId& middle = path[path.size() - 2];
+  return path.size() > 3 && is_marked_late(middle) && !pins_.third_hops.contains(middle);
+}
+
 const RelayInfo* PinChoice::alternative(const PinHop& pin) {
   const RelayInfo* guard = find(pin.guard);
   if (guard == nullptr || stood_in_for(pin.guard)) return nullptr;
@@ -205,7 +222,7 @@ void PinChoice::pass_over(const PinHop& pin, Duration hold, bool mild) {
   on_changed();
 }
 
-bool PinChoice::keeps_points(const PinHop& pin) const {
+bool PinChoice::is_only_mildly_late(const PinHop& pin) const {
   if (!is_held(pin) || !holds_.at(pin).mild) return false;
   const RelayInfo* guard = find(pin.guard);
   return guard != nullptr && guard->guard && pinned(guard->colour).contains(pin.guard) &&

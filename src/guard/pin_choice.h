@@ -46,14 +46,21 @@ class PinChoice {
   // It is silent or passed over while another has its work, or it is no longer a pinned guard.
   bool stood_in_for(const NodeId& guard) const;
 
+  // A circuit that carries no session.
+  struct Standing {
+    // It is a host's, to an introduction point.
+    bool holds_point = false;
+    // See GuardWatch::is_awaited.
+    bool awaits_guard = false;
+  };
+  // Whether it should be closed, so that its work takes another path.
+  bool evicts(const std::vector<NodeId>& path, Standing standing) const;
+
   // Where its work could go if it were late. Null if it has none, or must keep it.
   const RelayInfo* alternative(const PinHop& pin);
   // For about that long, and twice as long each time that it recurs. A guard's partner takes over.
   // It is `mild` if the pin has been late by less than a stall.
   void pass_over(const PinHop& pin, Duration hold, bool mild = false);
-  // It is passed over for a first, mild spell, and has no other fault. A host then leaves its
-  // circuits to points there: each that broke would cost visitors more, and take minutes to mend.
-  bool keeps_points(const PinHop& pin) const;
 
   // By the settled roster. Such a pin is passed over while the mark lasts.
   std::function<bool(const NodeId&)> is_marked_late = [](const NodeId& /*pin*/) { return false; };
@@ -70,6 +77,7 @@ class PinChoice {
 
   bool is_silent(const NodeId& guard) const { return health_.is_silent(PinHop::of_guard(guard)); }
   bool is_held(const PinHop& pin) const;
+  bool is_only_mildly_late(const PinHop& pin) const;
   bool yields_to_partner(const NodeId& guard) const;
   const RelayInfo* if_allowed(Colour colour, const NodeId& guard) const;
   template <class Unfit>

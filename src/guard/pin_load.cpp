@@ -9,6 +9,7 @@ namespace {
 // Less than the second fills no line that a host can work on.
 constexpr double kLight = 50;
 constexpr double kIdle = 20;
+constexpr double kPartsOfWeight = 4;
 // More than a delayed acknowledgement adds to TCP's round trip.
 constexpr Duration kLeastQueue = 50ms;
 constexpr Duration kQueueLasts = 20s;
@@ -39,22 +40,28 @@ void PinLoad::note_answer(const NodeId& guard, bool prompt) {
       (links_.load(guard).rate - record.usual) * in_seconds(gap) / in_seconds(PinHealth::kMemory);
 }
 
-bool PinLoad::is_usual(const NodeId& guard, double load) {
-  return load < std::max(kLight, 2 * records_[guard].usual);
+// Light, or under twice what was lately carried while the pins were prompt. The room alone may be
+// from a better hour.
+bool PinLoad::is_ordinary(const NodeId& guard, double rate, double peak) {
+  return rate < std::max(kLight, 2 * records_[guard].usual) && has_room(guard, peak);
 }
 
-// An idle link's rate is as old as its last cell, but its peak fades.
-bool PinLoad::is_heavy_beside(const NodeId& guard) {
-  return std::ranges::any_of(links_.loads(), [&](const Links::Load& load) {
-    return load.peer != guard &&
-           !(has_room(load.peer, load.peak) && is_usual(load.peer, std::min(load.rate, load.peak)));
-  });
+double PinLoad::most_load(std::uint32_t weight) const {
+  return has_other_loops_ ? 0 : weight / kPartsOfWeight;
 }
 
-double PinLoad::peak_beside(const NodeId& guard) const {
-  double sum = 0;
-  for (const Links::Load& load : links_.loads()) sum += load.peer != guard ? load.peak : 0;
-  return sum;
+bool PinLoad::may_explain(const PinHop& pin, std::uint32_t weight, double lately) {
+  const Links::Load own = links_.load(pin.guard);
+  double load = std::max(own.peak, lately);
+  if (!is_ordinary(pin.guard, std::max(own.rate, lately), load)) return true;
+  // The other guards' links share this node's line and its vanguards.
+  for (const Links::Load& other : links_.loads()) {
+    if (other.peer == pin.guard) continue;
+    // An idle link's rate is as old as its last cell, but its peak fades.
+    if (!is_ordinary(other.peer, std::min(other.rate, other.peak), other.peak)) return true;
+    if (!pin.is_guard()) load += other.peak;
+  }
+  return load >= most_load(weight);
 }
 
 Duration PinLoad::longest_queue(const NodeId& except) const {

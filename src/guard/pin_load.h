@@ -16,21 +16,18 @@ class PinLoad {
 
   PinLoad(const Scheduler& clock, const Links& links) : clock_(clock), links_(links) {}
 
+  // The one test for holding lateness against a pin of that weight. It is the pin's own only while
+  // the load is as usual, has room, and is under `most_load`. `lately` is in cells a second since
+  // the pin became late, as the link's mean lags behind a sudden load.
+  bool may_explain(const PinHop& pin, std::uint32_t weight, double lately);
+  double most_load(std::uint32_t weight) const;
   // Whether that load is light, or under half of what the guard has been seen to carry. What is
   // merely usual will not do, since a load that grows slowly becomes so.
   bool has_room(const NodeId& guard, double load) const;
   // The guard or a vanguard has answered an echo.
   void note_answer(const NodeId& guard, bool prompt);
-  // Whether that load is light, or under twice what they have lately carried while prompt. The room
-  // may be from a better hour.
-  bool is_usual(const NodeId& guard, double load);
-  // The other guards' links share this node's line and its vanguards. Whether one of them carries
-  // more than is usual or than it has room for, and their peaks together.
-  bool is_heavy_beside(const NodeId& guard);
-  double peak_beside(const NodeId& guard) const;
-  // Other loops use the same pins, and their load is not seen here.
+  // Other loops use the same pins. Their load is not seen here, so it may explain any lateness.
   void note_other_loops() { has_other_loops_ = true; }
-  bool has_other_loops() const { return has_other_loops_; }
   // The longest that TCP shows on a link whose load could have made it, or 0. It may be on this
   // node's line. Beside a guard, any link that carries more than its room counts as a stall.
   Duration longest_queue(const NodeId& except = {}) const;
@@ -54,6 +51,8 @@ class PinLoad {
     Time late_until;
     Time queued_until;
   };
+
+  bool is_ordinary(const NodeId& guard, double rate, double peak);
 
   const Scheduler& clock_;
   const Links& links_;

@@ -1,5 +1,7 @@
 #include "roster/settled_roster.h"
 
+#include <utility>
+
 #include "roster/edit.h"
 #include "roster/late_marks.h"
 #include "roster/rulings.h"
@@ -7,6 +9,8 @@
 
 namespace lh {
 namespace {
+
+constexpr std::size_t kVersionsKept = 64;
 
 // A visit needs two visible relays. With fewer, those that are marked down are the only hope, and
 // may have been back for as long as the delay.
@@ -20,6 +24,21 @@ RosterPtr with_a_way_through(const RosterPtr& roster) {
 }
 
 }  // namespace
+
+bool differ_in_fitness(const Roster& one, const Roster& other, const NodeId& relay) {
+  const auto fitness_in = [&](const Roster& roster) {
+    const RelayInfo* listed = roster.find(relay);
+    return std::array{roster.up(relay), listed != nullptr && usable(*listed, Purpose::kMiddle),
+                      is_late(roster, relay), is_banned(roster, relay)};
+  };
+  return fitness_in(one) != fitness_in(other);
+}
+
+bool SettledRoster::has_changed(const NodeId& relay, std::size_t since) const {
+  if (version_ - since > changed_.size()) return true;
+  return std::any_of(changed_.begin(), changed_.begin() + static_cast<int>(version_ - since),
+                     [&](const auto& ids) { return std::ranges::binary_search(ids, relay); });
+}
 
 void SettledRoster::follow(const Chain& chain, WallTime now) {
   const RosterPtr& newest = chain.roster();
@@ -40,7 +59,14 @@ void SettledRoster::follow(const Chain& chain, WallTime now) {
   head_ = chain.head();
   time_ = newest->time();
   apply_due(*newest, now);
-  if (roster_ != before) shown_ = without_excess_marks(with_a_way_through(roster_));
+  if (roster_ == before) return;
+  const RosterPtr old = std::exchange(shown_, without_excess_marks(with_a_way_through(roster_)));
+  ++version_;
+  if (changed_.size() == kVersionsKept) changed_.pop_back();
+  std::vector<NodeId>& changed = changed_.emplace_front();
+  for (const RelayInfo& relay : old->relays()) {
+    if (differ_in_fitness(*old, *shown_, relay.id)) changed.push_back(relay.id);
+  }
 }
 
 // Entry by entry, since the way in which they were batched shows a delay too.

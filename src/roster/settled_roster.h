@@ -4,6 +4,9 @@
 
 namespace lh {
 
+// Whether the two differ in what a circuit heeds of that relay: its role, marks and any ban.
+bool differ_in_fitness(const Roster& one, const Roster& other, const NodeId& relay);
+
 // The relays and seats as they were a fixed time ago, by the times that the entries are signed
 // with.
 //
@@ -26,6 +29,10 @@ class SettledRoster {
   // Ask it about relays and seats only: its height and time are those of the last change.
   const RosterPtr& current() const { return shown_; }
   std::optional<WallTime> next_change() const;
+  // Counts the changes of `current`.
+  std::size_t version() const { return version_; }
+  // Whether a listed relay's fitness has changed since then, or that is too long ago to tell.
+  bool has_changed(const NodeId& relay, std::size_t since) const;
 
  private:
   struct Pending {
@@ -41,6 +48,9 @@ class SettledRoster {
   RosterPtr roster_ = std::make_shared<Roster>(RosterState{});
   // The same, unless it leaves no way to visit.
   RosterPtr shown_ = roster_;
+  std::size_t version_ = 0;
+  // The relays that the last few versions changed, newest first.
+  std::deque<std::vector<NodeId>> changed_;
   std::deque<Pending> pending_;
   // Of the newest entry that has been noted.
   Height height_ = 0;

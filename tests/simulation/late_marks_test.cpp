@@ -3,8 +3,12 @@
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
+#include <nlohmann/json.hpp>
 
 #include "crypto/address.h"
+#include "report.h"
 #include "small_network.h"
 #include "support/setting.h"
 
@@ -41,34 +45,22 @@ class LateMarks : public testing::Test {
     });
   }
 
-  // The relay runs for 120 ms of every 4 s.
   void throttle(const NodeId& relay, Duration span) {
-    const auto id = [](const Member& member) { return member.history.id; };
-    Process& process = *std::ranges::find(network_.cast.members, relay, id)->process;
-    for (; span > 0s; span -= 4s) {
-      process.freeze(true);
-      network_.run_for(3880ms);
-      process.freeze(false);
-      network_.run_for(120ms);
-    }
+    network_.throttle(relay, span);
+    network_.run_for(span);
   }
 
   void visit(int count) {
     at_host_ = at_client_ = {};
-    served_ = 0;
-    for (int begun = 0; begun < count; ++begun) {
-      network_.call(network_.services[0], identity_++,
-                    [this](Call& call) { call.on_open = [this] { ++served_; }; });
-      network_.run_for(500ms);
-    }
-    network_.run_for(3s);
-    EXPECT_EQ(served_, count);
+    EXPECT_EQ(network_.visit(count), count);
+  }
+
+  bool is_marked(const NodeId& relay) {
+    return is_late(*network_.cast.members.front().program->roster(), relay);
   }
 
   Seen at_host_;
   Seen at_client_;
-  int served_ = 0;
-  std::uint8_t identity_ = 0;
   SmallNetwork network_{1, "", false, "", 48};
 };
 
@@ -108,6 +100,55 @@ TEST_F(LateMarks, AClientAvoidsAMarkedPinFromItsFirstVisitUntilTheMarkIsLifted) 
   network_.run_for(11min);
   visit(1);
   EXPECT_THAT(at_client_.all, Each(Contains(pins.front())));
+}
+
+// A known issue. To act as the entry comes would show a stranger when that was.
+TEST_F(LateMarks, ARelayThatStallsCanBeDrawnUntilItsMarkHasSettled) {
+  visit(1);
+  const NodeId middle = at_client_.to_points.back().at(2);
+  network_.throttle(middle);
+  for (int looks = 0; looks < 600 && !is_marked(middle); ++looks) network_.run_for(100ms);
+  ASSERT_TRUE(is_marked(middle));
+  network_.run_for(500ms);
+  const bool is_avoided = is_late(inside<Client>(network_.client).origin().settled(), middle);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_avoided), "is_avoided");
+}
+
+// A known issue, and the price of VisitorsLoadOnAGuard.
+TEST_F(LateMarks, APinWhoseLineIsFullCanGoUnmarked) {
+  visit(1);
+  const NodeId guard = at_client_.all.back().front();
+  network_.relay(guard).node.machine.set_line({.packets = 15});
+  network_.visit(60);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_marked(guard)), "is_marked");
+}
+
+// A known issue. A fifth of the relays stall, so that most seeds show it.
+TEST(StallingGuards, CanFailAVisitAsOverloaded) {
+  const Scenario scenario = Scenario::parse(R"(
+duration_s = 30
+warm_up_s = 60
+settling_s = 60
+machines = [
+  { name = "authority", authorities = 1 },
+  { name = "relays", count = 48, relays = 48 },
+  { name = "hosts", hosts = 4, services = 40 },
+  { name = "clients", count = 4, clients = 400 },
+]
+traffic = [{ kind = "visits", rate = 40, sizes = [1000], weights = [1] }]
+faults = [{ kind = "throttle", share = 0.2, running = 0.03, cycle_ms = 4000 }]
+)",
+                                            "stalls");
+  bool overloaded = false;
+  for (std::uint64_t seed = 1; seed <= 12 && !overloaded; ++seed) {
+    Cast cast(scenario, seed);
+    const Director director(cast, false);
+    cast.fabric.run_until(cast.zero + cast.scenario.duration + kLongestVisit);
+    overloaded = report(cast).at("groups").at("all").at("outcomes").contains("overloaded");
+    // The director is gone by the time that the nodes stop.
+    for (const Member& member : cast.members) member.node.on_log = [](auto...) {};
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(overloaded), "overloaded");
 }
 
 struct Weakness {

@@ -1,5 +1,6 @@
 // One of an origin's pins is short of packets, and not through any load of the origin's.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "crypto/address.h"
 #include "earlier_founders.h"
@@ -15,7 +16,7 @@ using testing::Ne;
 // What one end of the visits to a service uses, and what it does when one of those is slow.
 class LatePins {
  public:
-  explicit LatePins(Role role) {
+  explicit LatePins(Role role, std::uint64_t seed = 1) : network_(seed) {
     role == Role::kHost ? watch<Host>(network_.host) : watch<Client>(network_.client);
     network_.answer_size = 100;
     visit(20);
@@ -24,14 +25,7 @@ class LatePins {
   // Returns how many were served.
   int visit(int count) {
     paths_.clear();
-    served_ = 0;
-    for (int begun = 0; begun < count; ++begun) {
-      network_.call(network_.services[0], identity_++,
-                    [this](Call& call) { call.on_open = [this] { ++served_; }; });
-      network_.run_for(500ms);
-    }
-    network_.run_for(3s);
-    return served_;
+    return network_.visit(count);
   }
   // At that position, in the last call of `visit`.
   std::vector<NodeId> used(std::size_t hop) const {
@@ -41,35 +35,23 @@ class LatePins {
     return relays;
   }
   void set_packets(const NodeId& relay, double a_second) {
-    member(relay).node.machine.set_line({.packets = a_second});
+    network_.relay(relay).node.machine.set_line({.packets = a_second});
   }
-  // From now on it runs only for the end of each cycle.
   void throttle(const NodeId& relay, Duration cycle, Duration running) {
-    cycle_of(timers_.emplace_back(network_.cast.fabric), *member(relay).process, cycle, running);
+    network_.throttle(relay, 24h, cycle, running);
   }
   void set_delay(const NodeId& relay, Duration delay) {
-    member(relay).node.machine.set_delay(delay);
+    network_.relay(relay).node.machine.set_delay(delay);
   }
-  void freeze(const NodeId& relay) { member(relay).process->freeze(true); }
+  void freeze(const NodeId& relay) { network_.relay(relay).process->freeze(true); }
   void freeze_authority() { network_.cast.members.front().process->freeze(true); }
+  void add_hosts_loops() { inside<Host>(network_.host).origin().note_other_loops(); }
   void wait(Duration span) { network_.run_for(span); }
 
   std::vector<NodeId> guards;
   int dials_to_points = 0;
 
  private:
-  Member& member(const NodeId& relay) {
-    const auto id = [](const Member& each) { return each.history.id; };
-    return *std::ranges::find(network_.cast.members, relay, id);
-  }
-  static void cycle_of(Timer& timer, Process& process, Duration cycle, Duration running) {
-    process.freeze(true);
-    timer.start(cycle - running, [=, &timer, &process] {
-      process.freeze(false);
-      timer.start(running, [=, &timer, &process] { cycle_of(timer, process, cycle, running); });
-    });
-  }
-
   template <class Inside>
   void watch(const Member& member) {
     const Acting acting(member.node);
@@ -85,10 +67,7 @@ class LatePins {
   }
 
   std::vector<std::vector<NodeId>> paths_;
-  int served_ = 0;
-  std::uint8_t identity_ = 0;
-  SmallNetwork network_{1};
-  std::list<Timer> timers_;
+  SmallNetwork network_;
 };
 
 constexpr double kFewPackets = 15;
@@ -111,13 +90,15 @@ TEST_P(AnOrigin, UsesItsSecondGuardWhileTheFirstIsLate) {
 
 // Each answers every ping in the end. The roster has no say.
 TEST_P(AnOrigin, StaysWithItsThirdGuardWhileTheFirstTwoKeepStalling) {
-  LatePins pins(GetParam());
-  pins.freeze_authority();
-  pins.throttle(pins.guards[0], 4s, 120ms);
-  pins.throttle(pins.guards[1], 3300ms, 30ms);
-  pins.visit(40);
-  EXPECT_EQ(pins.visit(60), 60);
-  EXPECT_THAT(pins.used(0), Each(pins.guards[2]));
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    LatePins pins(GetParam(), seed);
+    pins.freeze_authority();
+    pins.throttle(pins.guards[0], 4s, 120ms);
+    pins.throttle(pins.guards[1], 3300ms, 30ms);
+    pins.visit(40);
+    EXPECT_EQ(pins.visit(60), 60) << "seed " << seed;
+    EXPECT_THAT(pins.used(0), Each(pins.guards[2])) << "seed " << seed;
+  }
 }
 
 TEST_P(AnOrigin, DoesNotGoBackToASecondGuardThatHasFrozen) {
@@ -172,6 +153,26 @@ TEST(AHost, KeepsItsPointsBehindAGuardThatIsALittleLateUntilThatFallsSilent) {
   pins.wait(5s);
   EXPECT_GT(pins.dials_to_points, 0);
   EXPECT_EQ(pins.visit(10), 10);
+}
+
+// A known issue. No loop sees the others' load, which a visitor could use to move it.
+TEST(AHost, WithSeveralLoopsCanStayWithALateGuard) {
+  LatePins pins(Role::kHost);
+  pins.freeze_authority();
+  pins.add_hosts_loops();
+  pins.set_delay(pins.guards[0], 150ms);
+  EXPECT_EQ(pins.visit(30), 30);
+  const bool has_left = pins.used(0).back() == pins.guards[1];
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_left), "has_left");
+}
+
+// A known issue. Only silence reaches the third guard.
+TEST(AHost, CanFailVisitsWhileItsFirstTwoGuardsAreBothLate) {
+  LatePins pins(Role::kHost);
+  pins.freeze_authority();
+  for (const std::size_t place : {0, 1}) pins.set_packets(pins.guards[place], kFewPackets);
+  const int served = pins.visit(60);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(served, 60), "served");
 }
 
 INSTANTIATE_TEST_SUITE_P(OfRole, AnOrigin, testing::Values(Role::kHost, Role::kClient),

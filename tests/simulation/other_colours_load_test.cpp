@@ -1,5 +1,6 @@
 // A load in one colour, beside light visits in the other. Set LH_SCHEDULES for more seeds.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "crypto/address.h"
 #include "small_network.h"
@@ -84,22 +85,32 @@ TEST(OtherColoursLoad, UploadsOnAHomeLineMakeNoClientDial) {
   EXPECT_EQ(stirred, 0);
 }
 
-TEST(OtherColoursLoad, DownloadsMoveNoVanguardOfAHost) {
-  int stirred = 0;
-  for (std::uint64_t seed = 1; seed <= setting("LH_SCHEDULES", 6); ++seed) {
-    TwoColours both(seed, "");
-    const Pins& pins = inside<Host>(both.network.host).origin().pins();
-    for (Member& member : both.network.cast.members) {
-      if (pins.vanguards.contains(member.history.id))
-        member.node.machine.set_line({.up_mbit = 5, .down_mbit = 5});
-    }
-    both.hold_streams(8, 8);
-    stirred += TwoColours::stirs(both.network.host.node, [&] {
-      both.download(3'000'000);
-      both.visit(40s);
-    });
+bool downloads_stir_a_host(std::uint64_t seed, double vanguards_mbit) {
+  TwoColours both(seed, "");
+  const Pins& pins = inside<Host>(both.network.host).origin().pins();
+  for (Member& member : both.network.cast.members) {
+    if (pins.vanguards.contains(member.history.id))
+      member.node.machine.set_line({.up_mbit = vanguards_mbit, .down_mbit = vanguards_mbit});
   }
-  EXPECT_EQ(stirred, 0);
+  both.hold_streams(8, 8);
+  return TwoColours::stirs(both.network.host.node, [&] {
+    both.download(3'000'000);
+    both.visit(40s);
+  });
+}
+
+TEST(OtherColoursLoad, DownloadsMoveNoVanguardOfAHost) {
+  for (std::uint64_t seed = 1; seed <= setting("LH_SCHEDULES", 6); ++seed)
+    EXPECT_FALSE(downloads_stir_a_host(seed, 5)) << "seed " << seed;
+}
+
+// A known issue, on a quarter of the seeds, and on none without the downloads. A vanguard's room is
+// taken to be its guard's.
+TEST(OtherColoursLoad, DownloadsCanMoveAVanguardThatCarriesFarLessThanItsWeight) {
+  bool stirred = false;
+  for (std::uint64_t seed = 1; seed <= 40 && !stirred; ++seed)
+    stirred = downloads_stir_a_host(seed, 0.4);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(stirred), "stirred");
 }
 
 }  // namespace

@@ -29,6 +29,16 @@ delay_ms = 13
 {}
 )";
 
+void stall(Timer& timer, Process& process, Duration lasting, Duration cycle, Duration running) {
+  process.freeze(true);
+  timer.start(cycle - running, [=, &timer, &process] {
+    process.freeze(false);
+    if (lasting <= cycle) return;
+    timer.start(running,
+                [=, &timer, &process] { stall(timer, process, lasting - cycle, cycle, running); });
+  });
+}
+
 }  // namespace
 
 SmallNetwork::SmallNetwork(std::uint64_t seed, const std::string& line, bool rides,
@@ -67,6 +77,20 @@ void SmallNetwork::call(const Secret& service, std::uint8_t identity,
   });
 }
 
+int SmallNetwork::visit(int count) {
+  served_ = 0;
+  for (int begun = 0; begun < count; ++begun) {
+    call(services[0], visitor_++, [this](Call& call) { call.on_open = [this] { ++served_; }; });
+    run_for(500ms);
+  }
+  run_for(3s);
+  return served_;
+}
+
+void SmallNetwork::throttle(const NodeId& id, Duration lasting, Duration cycle, Duration running) {
+  stall(throttles_.emplace_back(cast.fabric), *relay(id).process, lasting, cycle, running);
+}
+
 void SmallNetwork::hold_stream(const Secret& service, std::uint8_t identity) {
   call(service, identity, [this](Call& call) {
     call.on_open = [&] { call.attach(std::make_unique<Talker>(std::nullopt, at_client)); };
@@ -91,7 +115,10 @@ Member& SmallNetwork::hosts_guard(const Secret& service) {
 }
 
 Member& SmallNetwork::guard_of(Origin& origin, Colour colour) {
-  const NodeId id = origin.guard_trunk(colour)->guard().id;
+  return relay(origin.guard_trunk(colour)->guard().id);
+}
+
+Member& SmallNetwork::relay(const NodeId& id) {
   return *std::ranges::find(cast.members, id, [](const Member& each) { return each.history.id; });
 }
 

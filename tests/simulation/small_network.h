@@ -85,6 +85,12 @@ class SmallNetwork {
   // Each identity has a session of its own. `prepare` runs in the client, and sets the callbacks.
   void call(const Secret& service, std::uint8_t identity,
             const std::function<void(Call&)>& prepare);
+  // That many first visits to the first service, two a second. Returns how many were served.
+  int visit(int count);
+  // The relay runs only for the end of each cycle, until `lasting` is over.
+  void throttle(const NodeId& id, Duration lasting = 24h, Duration cycle = 4s,
+                Duration running = 120ms);
+  Member& relay(const NodeId& id);
   // A call whose application takes the answer, and stays.
   void hold_stream(const Secret& service, std::uint8_t identity);
   // From now on `lines`, which must outlive this, gets what the host logs of them.
@@ -107,6 +113,10 @@ class SmallNetwork {
  private:
   Member& add(std::size_t group, std::size_t machine, Role role);
   Member& guard_of(Origin& origin, Colour colour);
+
+  std::uint8_t visitor_ = 0;
+  int served_ = 0;
+  std::list<Timer> throttles_;
 };
 
 }  // namespace lh::sim

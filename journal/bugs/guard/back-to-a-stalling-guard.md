@@ -22,4 +22,16 @@ So a host whose second guard is merely late still mends its points slowly, at ab
 
 **A second fault,** found by a model tester. A client that had passed over its first guard forgot that the second had failed, since an earlier guard answered. It went back to it every 15 s, and 35 to 42% of visits took 4 to 17 s. It now keeps pinging it.
 
-**Test.** `AnOrigin.StaysWithItsThirdGuardWhileTheFirstTwoKeepStalling` and `DoesNotGoBackToASecondGuardThatHasFrozen`.
+**A third fault** showed when a change of timing failed the test. The fix above keeps a host away from a guard that it has left. But the patience for leaving still went by the link's mean, so after one or two late pongs it was 6.5 s, and no stall was overdue again. On 10 seeds of 30 the host stayed for good, and served nobody.
+
+| A host's patience goes by | Seeds of 30 that served all of the first 20 s; of the next 30 s |
+|---|---|
+| The mean | 20; 20 |
+| The quickest, once the other of its first two guards is silent and `PinLoad` rules out its own load | 22; 30 |
+| The quickest, whenever `PinLoad` does | 30; 30 |
+| **That, plus the queue that TCP shows** | 30; 30 |
+
+A stopped process's kernel still acknowledges, so TCP shows no stall. A queue on a line is lateness, which must not reach the third guard. Clients served all 30 with the mean, and keep it, since in a surge they would dial more.
+If its own load may be the cause, a host now allows for at least TCP's queue. On one seed a flood's queue had made it open a second connection to its guard, since the mean was of earlier, prompt pongs.
+
+**Test.** `AnOrigin.StaysWithItsThirdGuardWhileTheFirstTwoKeepStalling`, now on eight seeds, and `DoesNotGoBackToASecondGuardThatHasFrozen`.

@@ -194,9 +194,13 @@ TEST_F(GuardWatchInCrowd, AGuardThatOwesAnAnswerIsLeftAtOnceOnlyOnTheRostersWord
   watch_->check(guard_.peer.id);
   clock_.advance(PinLoad::kStall - 1ms);
   EXPECT_EQ(links_.link_count(), 1) << "the standby was dialled";
-  EXPECT_FALSE(watch_->is_given_up(guard_.peer.id));
+  const auto is_left = [&] {
+    return choice_.evicts({guard_.peer.id, {}, {}},
+                          {.awaits_guard = watch_->is_awaited(guard_.peer.id)});
+  };
+  EXPECT_FALSE(is_left());
   view_.adopt(network_.extend(signed_at_ + 1s, {wire::MarkDown{guard_.peer.id}}));
-  EXPECT_TRUE(watch_->is_given_up(guard_.peer.id));
+  EXPECT_TRUE(is_left());
 }
 
 }  // namespace

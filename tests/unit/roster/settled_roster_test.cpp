@@ -58,6 +58,25 @@ TEST_F(SettledRosterTest, EachChangeComesAFixedTimeAfterItsOwnEntryHoweverLateTh
   }
 }
 
+TEST_F(SettledRosterTest, TellsWhichRelaysHaveChangedSinceAVersionUnlessThatIsLongAgo) {
+  const NodeId other = std::ranges::find_if(at(kStart).relays(), [&](const RelayInfo& relay) {
+                         return relay.id != old_.id;
+                       })->id;
+  const std::size_t first = settled_.version();
+  WallTime now = kStart;
+  const auto settle = [&](const wire::Change& change) {
+    network_.extend(now += 1s, {change});
+    at(now += kDelay);
+  };
+  settle(wire::MarkDown{old_.id});
+  settle(draw_relay(random_));
+  EXPECT_TRUE(settled_.has_changed(old_.id, first));
+  EXPECT_FALSE(settled_.has_changed(old_.id, first + 1));
+  EXPECT_FALSE(settled_.has_changed(other, first));
+  for (int count = 0; count < 100; ++count) settle(draw_relay(random_));
+  EXPECT_TRUE(settled_.has_changed(old_.id, first));
+}
+
 TEST_F(SettledRosterTest, ASeatChangesHandsAFixedTimeAfterItsEntry) {
   const Period period{5};
   network_.extend(kStart + 1s, {wire::BeginDraw{{period}}, wire::EndDraw{}});
