@@ -33,6 +33,7 @@ These hold in 0.5.0. They were [moved out of the manual](manual.md), since few u
 - An unconfined browser's profile is in `$XDG_RUNTIME_DIR` or `/dev/shm`, and if `browse` is killed the next one removes it. Its settings turn off DNS, WebRTC's direct routes, searching and WebGL. `--log-level debug` shows the browser's own messages.
 - SOCKS `BIND` and `UDP ASSOCIATE` get `07`, and an unknown type of address `08`. Bytes sent before the reply are kept, and so is a half-close. The handshake must be complete within 30 s.
 - A byte that is sent as urgent arrives in line.
+- `not_found` takes 10 round trips, and not 5, in a period's first 30 minutes. A visit that is served in a surge may first have waited 7 s for its turn.
 - `rendezvous_failed` also covers a request that was sent early and whose host was then lost, or whose client was put to sleep. A visit needs the word of two directories, and `fetch` that of a quorum.
 
 ## The HTTP proxy
