@@ -465,7 +465,7 @@ shared cores with other tenants, and **the host's was chosen as the quickest** o
   in 10 s and 201 got another error. Two of the seven machines of visitors lost none, so we suspect a relay,
   but have not traced it. At 300,000, 10,424 ended neither served nor busy.
 
-To repeat it, run `flood:spread` on [60 machines](../docs/rig.md#on-many-machines). The fifth to fourteenth have the relays from which
+To repeat it, run `flood:spread` on [60 machines](../rig/README.md#on-many-machines). The fifth to fourteenth have the relays from which
 the host takes its guards and vanguards, and those get a fifth of another relay's other work. The next has the host,
 which `taskset` may hold to one core.
 

@@ -292,4 +292,4 @@ Also model-written, by a model that wrote none of the code. It read the changes 
 
 Only the second has a test of its own. The reading found lifetimes, queues, arithmetic and each introduction's single outcome sound.
 ThreadSanitizer found no race at 8398fcd, in all the unit tests and 63 end-to-end ones.
-What stays is in the [threat model](../docs/threat-model.md#several-relays-together), or among [the costs](shared-window.md#what-it-costs-and-what-is-left).
+What stays is in the [threat model](../docs/threat-model.md#hostile-relays-and-authorities), or among [the costs](shared-window.md#what-it-costs-and-what-is-left).

@@ -174,7 +174,7 @@ This whole section is of release 0.1.0: the tables above give the lines that hav
 "0.1.0" is commit `d383c3b`, [`baseline`](baseline.md) is commit `2a90dc9`, and Tor is Debian 12's
 0.4.9.11. Each cell gives the three runs in order. The ratio is 0.1.0's median over Tor's, and a goal with no
 unit is the most that the ratio may be. Links have a round trip of 50 ms, except on the two CPU lines and
-where stated. The [yardstick](../docs/rig.md#the-yardstick) defines each scenario, and Tor's set-up.
+where stated. The [yardstick](../rig/README.md#the-yardstick) defines each scenario, and Tor's set-up.
 
 **Other tenants disturbed the second and third runs.** The machine's virtual CPUs waited for real ones for 4, 669 and 898 s in all, in
 runs of about 500 s, and Tor's times suffered too. The first run agrees with [three runs of an earlier commit](baseline.md#an-earlier-comparison).

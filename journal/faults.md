@@ -444,7 +444,7 @@ Two runs with `--minutes 15` at 9a8ef85, on 12 cores that other work kept busy (
 
 Every failed visit came with a split or a restart of the whole network. 
 
-At a41ca22, 20,000 [simulated schedules](../docs/development.md#long-forms-of-the-seeded-tests) broke no promise, in
+At a41ca22, 20,000 [simulated schedules](../tests/README.md#long-forms-of-the-seeded-tests) broke no promise, in
 65,911 acknowledgements and 505,004 lookups that reached a quorum. At 57a9e1d, 100,000 broke none. At ef45912, 60,000 from seed 200,000 broke none.
 At aeeaebc, 100,000 from seed 1,000,000 and 100,000 from seed 2,000,000 broke none. At 57bfe26, 100,000 from seed 3,000,000 broke none.
 
@@ -518,7 +518,7 @@ are of commit d383c3b, on 10 cores under `nice -n -10`.
 
 The first is from before the present rule for catching up. The second's fetches failed while visits were `overloaded`, and it has not been repeated on a calm machine.
 
-| [Schedules](../docs/development.md#long-forms-of-the-seeded-tests) on seven and nine seats, in such batches | 18,000 |
+| [Schedules](../tests/README.md#long-forms-of-the-seeded-tests) on seven and nine seats, in such batches | 18,000 |
 |---|---|
 | Gave an old revision; failed another check | 0; 0 |
 | With liars; with relays that run twice | 6,047; 4,558 |
@@ -527,7 +527,7 @@ The first is from before the present rule for catching up. The second's fetches 
 | In which a fetch was owed with seats still dead; with all up | 8,603; 17,021 |
 | That left too many seats failed, so that the publish was owed on the next ring | 969 |
 
-These are messages by [cause](../docs/simulation.md#counts-by-cause), in `cost-dead`'s network of 198 relays, whose arcs have nine seats. Each is one run of seed 7, with the traffic and faults named.
+These are messages by [cause](../tools/simulate/README.md#counts-by-cause), in `cost-dead`'s network of 198 relays, whose arcs have nine seats. Each is one run of seed 7, with the traffic and faults named.
 
 | | 0.3.0 | Now |
 |---|---|---|

@@ -306,6 +306,6 @@ services are publishing at the cut. Each had 8 AMD EPYC cores. Values separated 
 
 Release 0.3.0 spends far fewer packets on repairs. At 1,600, with cubic, three real runs served every visit and failed no owed fetch.
 One missed the goal for p99, with 2.13 s.
-[The simulation](../docs/simulation.md#against-real-processes) has three more.
+[The simulation](../tools/simulate/README.md) has three more.
 In the runs above, the target's goals hold only with no limit. At 1,900 most visits are served, many of them 10 to 25 s late, and at 1,600 the network was still
 climbing back when the run ended. **The machines of the full run had less room than that**, so a repeat needs more of them, or a smaller surge.

@@ -2,7 +2,7 @@
 
 The collapse at full size lived in links, circuits and pools. The seeded simulations in `tests/unit` stop short of
 those, so each cure had been judged by a few real runs of seven minutes, whose results at one setting ranged from 2 to 16%.
-No rule could be shown to be needless, and so none was ever removed. [The manual](../docs/simulation.md) has today's figures.
+No rule could be shown to be needless, and so none was ever removed. [The manual](../tools/simulate/README.md) has today's figures.
 
 ## Where to cut
 
@@ -184,7 +184,7 @@ So the first frame of each write now has at most four cells, which costs 65 byte
 
 ## The collapse and the largest runs
 
-This is the detail behind [simulation.md](../docs/simulation.md), as it stood shortly before 0.4.0.
+This is the detail behind [simulation.md](../tools/simulate/README.md), as it stood shortly before 0.4.0.
 
 It reproduces [the collapse](results-0.4.1/scale.md#the-next-bottleneck), whose real figures are on that page. These are seeds 1 to 3 at eee2095.
 
@@ -210,9 +210,9 @@ All served every visit. Memory is the limit, so that machine holds about 0.4 of 
 
 ## Beside real processes, seed by seed
 
-This is the detail behind [simulation.md](../docs/simulation.md), as it stood shortly before 0.4.0.
+This is the detail behind [simulation.md](../tools/simulate/README.md), as it stood shortly before 0.4.0.
 
-Each cell is seeds 1, 2 and 3 of `scripts/simulate NAME` or of [`scripts/rig run NAME`](../docs/rig.md), at ab3d2b4, on 32 AMD EPYC
+Each cell is seeds 1, 2 and 3 of `scripts/simulate NAME` or of [`scripts/rig run NAME`](../rig/README.md), at ab3d2b4, on 32 AMD EPYC
 cores. The six real runs went side by side. The rig rounds waits up to 10 ms, and its switch was 0.3 ms late with each packet.
 
 | | Real | Simulated | Difference of the means |
