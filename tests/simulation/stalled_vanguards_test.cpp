@@ -121,10 +121,11 @@ TEST(LastGuard, CarriesTheStreamsOfTwoThatAreLost) {
   for (std::uint64_t seed = 1; seed <= 3; ++seed) EXPECT_TRUE(outlasts_two_guards(seed, false));
 }
 
-// A known issue: the promise is expected to fail.
+// A known issue, on about a fifth of the seeds. Which of them changes with any timing.
 TEST(LastGuard, CanBeTooSlowToResumeAStreamIfItStalls) {
   int reset = 0;
-  for (std::uint64_t seed = 1; seed <= 3; ++seed) reset += outlasts_two_guards(seed, true) ? 0 : 1;
+  for (std::uint64_t seed = 1; seed <= 40 && reset == 0; ++seed)
+    reset += outlasts_two_guards(seed, true) ? 0 : 1;
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reset, 0), "reset");
 }
 

@@ -38,4 +38,4 @@ A random mix of 300 relays, 3,000 chats and slightly more faults gave none in on
 | Try for longer than 45 s | A dead path's error is promised within a minute, and a host of 0.4.1 forgets the session after 50 s |
 | Keep links and circuits open behind all three | Every client would show its address to three guards at all times, and pay their packets |
 
-**Test.** `LastGuard.CanBeTooSlowToResumeAStreamIfItStalls` is expected to fail. `LastGuard.CarriesTheStreamsOfTwoThatAreLost` is its control.
+**Test.** `LastGuard.CanBeTooSlowToResumeAStreamIfItStalls` is expected to fail, on the first of 40 seeds that shows it. After a change of timing in origins, 5 seeds of 24 did, and none of the three that it first had. `LastGuard.CarriesTheStreamsOfTwoThatAreLost` is its control.
