@@ -169,6 +169,7 @@ and what went wrong. Today's figures are under `docs/`.
 | [changed-tests-0.5.0](changed-tests-0.5.0.md) | A second reading of each test that changed after 0.4.1 |
 | [planted-faults](planted-faults.md) | Forty slips chosen without reading the tests, and the eleven that survived |
 | [outside-check](outside-check.md) | Every promise, judged from a record of real daemons under faults |
+| [outside-check-0.5.0](outside-check-0.5.0.md) | A second checker with 58 rules, its runs on this release, and what became of each earlier promise |
 | [steering-guards](steering-guards.md) | An outside attempt to move or find a guard by load and by late signals, and new parts tried in pairs |
 | [rig-runs-of-0.4.1](rig-runs-of-0.4.1.md) | The rig's scenarios on that release, and what each showed |
 | [soak](soak.md) | An hour of churn, and what kept growing |

@@ -213,3 +213,25 @@ def test_a_host_whose_clock_was_set_back_is_found_while_the_authorities_are_down
     eventually(has_points, "the host to be back")
     with promised():
         eventually(lambda: client.curl(f"http://{address}/").stdout == b"hello", "a visit", 10)
+
+
+@known_issue
+def test_a_fetch_gives_nothing_expired_after_a_blackout(lab):
+    network = lab.network("--period", "12s", relays=12, authorities=1)
+    host, client = lab.host(network, {80: lab.site(PAGE)}), lab.client(network)
+    address, relays = host.address, network.relays()
+    assert client.get(address) == b"hello"
+    host.kill()
+    client.stop()
+    network.kill(*network.authorities(), *relays)
+    time.sleep(30)
+    network.start(*relays)
+    client.start()
+
+    def answer():
+        began, fetched = time.time(), client.ask("fetch", address)
+        return fetched.get("error", "not_found") == "not_found" and (began, fetched)
+
+    began, fetched = eventually(answer, "an answer from the directories")
+    with promised():
+        assert fetched.get("expires", began) >= began
