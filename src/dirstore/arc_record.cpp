@@ -27,9 +27,10 @@ const Ring& ring_of(const SeatContext& context, const Seating& seating) {
 }
 
 void note_generation(const SeatContext& context, const Seating& seating) {
-  const Shelf::ArcRecord* saved = context.shelf.saved_record(seating.arc, seating.seed);
+  const DescriptorStore::ArcRecord* saved =
+      context.descriptors.saved_record(seating.arc, seating.seed);
   if (saved != nullptr && saved->generation >= seating.generation) return;
-  Shelf::ArcRecord record = context.shelf.record(seating.arc, seating.seed);
+  DescriptorStore::ArcRecord record = context.descriptors.record(seating.arc, seating.seed);
   if (record.generation >= seating.generation || !trusts_roster(context, seating)) return;
   record.generation = seating.generation;
   std::erase_if(record.memberships, [&](const wire::Membership& members) {
@@ -37,33 +38,33 @@ void note_generation(const SeatContext& context, const Seating& seating) {
   });
   record.memberships.push_back(
       {seating.generation, ring_of(context, seating).histories(seating.arc.index)});
-  context.shelf.set_record(record);
+  context.descriptors.set_record(record);
 }
 
 void note_sure(const SeatContext& context, const Seating& seating) {
-  Shelf::ArcRecord record = context.shelf.record(seating.arc, seating.seed);
+  DescriptorStore::ArcRecord record = context.descriptors.record(seating.arc, seating.seed);
   record.sure_at = seating.generation;
   std::erase_if(record.memberships, [&](const wire::Membership& members) {
     return epoch_of(members.generation) < epoch_of(seating.generation);
   });
-  context.shelf.set_record(record);
+  context.descriptors.set_record(record);
 }
 
 std::optional<Generation> sure_at(const SeatContext& context, const Seating& seating) {
-  const Shelf& shelf = context.shelf;
-  if (const auto stored = shelf.record(seating.arc, seating.seed).sure_at) return stored;
-  if (!shelf.was_sure_before_upgrade(seating.arc)) return std::nullopt;
+  const DescriptorStore& descriptors = context.descriptors;
+  if (const auto stored = descriptors.record(seating.arc, seating.seed).sure_at) return stored;
+  if (!descriptors.was_sure_before_upgrade(seating.arc)) return std::nullopt;
   // A seat that was not complete at the upgrade must not seem to have caught up since.
   const SeatState* seat = seating.find(context.id);
   if (seat == nullptr || seat->joined > 0) return 0;
-  return first_height(shelf.sure_epoch_before_upgrade(seating.arc, seating.seed));
+  return first_height(descriptors.sure_epoch_before_upgrade(seating.arc, seating.seed));
 }
 
 std::optional<wire::DiskState> disk_state(const SeatContext& context, const Seating& seating) {
   note_generation(context, seating);
-  const Shelf& shelf = context.shelf;
-  Shelf::ArcRecord record = shelf.record(seating.arc, seating.seed);
-  if (record.generation > seating.generation || !shelf.readable() ||
+  const DescriptorStore& descriptors = context.descriptors;
+  DescriptorStore::ArcRecord record = descriptors.record(seating.arc, seating.seed);
+  if (record.generation > seating.generation || !descriptors.readable() ||
       !trusts_roster(context, seating) || context.scheduler.now() < context.started + kStartPause) {
     return std::nullopt;
   }
@@ -77,10 +78,10 @@ std::optional<wire::DiskState> disk_state(const SeatContext& context, const Seat
     if (may_have_forgotten(context, seating, *labelled))
       record.memberships.emplace_back().generation = *labelled;
   }
-  const Shelf::ArcRecord* saved = shelf.saved_record(seating.arc, seating.seed);
+  const DescriptorStore::ArcRecord* saved = descriptors.saved_record(seating.arc, seating.seed);
   const bool sealed = (saved != nullptr && saved->generation >= seating.generation) ||
                       context.label.covers(period, seating.generation);
-  return wire::DiskState{sure_at(context, seating), sealed, shelf.incarnations(),
+  return wire::DiskState{sure_at(context, seating), sealed, descriptors.incarnations(),
                          std::move(record.memberships)};
 }
 

@@ -67,7 +67,7 @@ void CatchUp::ask_the_rest() {
   while (asked_ < peers_.size()) ask_page(peers_[asked_++], BlindedKey{}, std::nullopt);
 }
 
-wire::Precedence CatchUp::to_beat(const Shelf::Held& held) const {
+wire::Precedence CatchUp::to_beat(const DescriptorStore::Held& held) const {
   wire::Precedence precedence = held.precedence;
   if (doubts_twins_ && precedence.revision > 0) --precedence.revision;
   return precedence;
@@ -75,10 +75,11 @@ wire::Precedence CatchUp::to_beat(const Shelf::Held& held) const {
 
 void CatchUp::ask_page(Peer& peer, const BlindedKey& first, const std::optional<Copy>& begun) {
   wire::CatchUpRequest request{seating_.arc, seating_.generation, first};
-  context_.shelf.scan(seating_.arc, first, [&](const BlindedKey& key, const Shelf::Held& held) {
-    request.held.push_back({key, to_beat(held)});
-    return request.held.size() < wire::kMostListed;
-  });
+  context_.descriptors.scan(seating_.arc, first,
+                            [&](const BlindedKey& key, const DescriptorStore::Held& held) {
+                              request.held.push_back({key, to_beat(held)});
+                              return request.held.size() < wire::kMostListed;
+                            });
   const bool listed_all = request.held.size() < wire::kMostListed;
   const BlindedKey last_listed = listed_all ? first : request.held.back().key;
   const Time asked = context_.scheduler.now();
@@ -107,19 +108,20 @@ void CatchUp::take_page(Peer& peer, wire::CatchUpReply reply, const Copy& copy) 
   };
   // So a seat whose disk is full can still become sure of what it has.
   if (items->empty()) return go_on(std::nullopt);
-  context_.shelf.write(std::move(*items), Shelf::Source::kSeat, lifetime_.guard(go_on));
+  context_.descriptors.write(std::move(*items), DescriptorStore::Source::kSeat,
+                             lifetime_.guard(go_on));
 }
 
-std::optional<std::vector<Shelf::Item>> CatchUp::check(const NodeId& from,
-                                                       std::vector<Bytes> descriptors) {
+std::optional<std::vector<DescriptorStore::Item>> CatchUp::check(const NodeId& from,
+                                                                 std::vector<Bytes> descriptors) {
   std::uint64_t growth = 0;
-  std::vector<Shelf::Item> items;
+  std::vector<DescriptorStore::Item> items;
   for (Bytes& bytes : descriptors) {
     const auto descriptor = parse_descriptor(bytes);
     if (!descriptor) return std::nullopt;
     const Certificate& certificate = descriptor->certificate;
     const wire::Precedence precedence = precedence_of(*descriptor);
-    const Shelf::Held held = context_.shelf.find(seating_.arc, certificate.blinded);
+    const DescriptorStore::Held held = context_.descriptors.find(seating_.arc, certificate.blinded);
     // Another peer's page has often brought it already, which saves the verification.
     if (!held.descriptor.empty() && (precedence <= to_beat(held) || bytes == held.descriptor))
       continue;
@@ -130,7 +132,7 @@ std::optional<std::vector<Shelf::Item>> CatchUp::check(const NodeId& from,
     growth += bytes.size() - std::min(bytes.size(), held.descriptor.size());
     items.push_back({seating_.arc, certificate.blinded, {precedence, std::move(bytes)}});
   }
-  if (!context_.shelf.may_copy(from, growth)) return std::nullopt;
+  if (!context_.descriptors.may_copy(from, growth)) return std::nullopt;
   return items;
 }
 

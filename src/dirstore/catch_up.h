@@ -44,8 +44,9 @@ class CatchUp {
   void ask_the_rest();
   void ask_page(Peer& peer, const BlindedKey& first, const std::optional<Copy>& begun);
   void take_page(Peer& peer, wire::CatchUpReply reply, const Copy& copy);
-  wire::Precedence to_beat(const Shelf::Held& held) const;
-  std::optional<std::vector<Shelf::Item>> check(const NodeId& from, std::vector<Bytes> descriptors);
+  wire::Precedence to_beat(const DescriptorStore::Held& held) const;
+  std::optional<std::vector<DescriptorStore::Item>> check(const NodeId& from,
+                                                          std::vector<Bytes> descriptors);
   void end_copy(Peer& peer, std::optional<Copy> copy);
 
   void review();

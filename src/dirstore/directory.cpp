@@ -19,9 +19,9 @@ constexpr Duration kUsualCommit = 500ms;
 Directory::Directory(Scheduler& scheduler, Random& random, RosterRings& rings, Store& store,
                      Courier& peers, const Options& options)
     : sits_on_(options.sits_on),
-      shelf_(scheduler, store, options.storage_limit, options.incarnation),
+      descriptors_(scheduler, store, options.storage_limit, options.incarnation),
       label_(options.label),
-      context_{scheduler,           random,         rings, peers, shelf_, label_, options.id,
+      context_{scheduler,           random,         rings, peers, descriptors_, label_, options.id,
                options.incarnation, scheduler.now()},
       subscription_(rings.view().subscribe([this] { review(); })),
       review_(scheduler) {
@@ -34,12 +34,12 @@ void Directory::review() {
   // A clock can jump. So only signed time erases what may have been acknowledged, while hints must
   // also go when nothing is signed.
   const Period oldest = rings.view().oldest_unexpired();
-  shelf_.tidy(oldest, rings.view().oldest_by_estimate());
+  descriptors_.tidy(oldest, rings.view().oldest_by_estimate());
   unstored_.erase(unstored_.begin(), unstored_.lower_bound({{oldest}, {}}));
   review_label();
   // The authorities must know that its disk is full before they give it another full one's seat.
   if (const RelayInfo* own = rings.view()->find(context_.id); own != nullptr && own->directory)
-    shelf_.probe_after(rings.calendar().removal_delay() / 2);
+    descriptors_.probe_after(rings.calendar().removal_delay() / 2);
 
   auto arcs = rings.arcs_of(context_.id);
   std::erase_if(arcs, std::not_fn(std::cref(sits_on_)));
@@ -52,21 +52,23 @@ void Directory::review() {
 
 // A label forgets members, so it is only for a store that has long been failing.
 void Directory::review_label() {
-  if (!shelf_.failure()) asked_to_seal_.clear();
-  if (shelf_.has_saved_records() && !shelf_.failure()) return label_.release();
+  if (!descriptors_.failure()) asked_to_seal_.clear();
+  if (descriptors_.has_saved_records() && !descriptors_.failure()) return label_.release();
   const RosterRings& rings = context_.rings;
-  if (shelf_.failing_for() > rings.calendar().removal_delay() / 2) label_.probe();
+  if (descriptors_.failing_for() > rings.calendar().removal_delay() / 2) label_.probe();
 }
 
 // Only for a newcomer that goes on asking, since the other seats' seals are often enough.
 void Directory::raise_label(const Seating& seating) {
-  if (!shelf_.failure()) return;
+  if (!descriptors_.failure()) return;
   const Time now = context_.scheduler.now();
   const Time first = asked_to_seal_.try_emplace(seating.generation, now).first->second;
   if (now >= first + kWaitForOtherSeals) label_.raise(seating.arc.ring.period, seating.generation);
 }
 
-bool Directory::full() const { return shelf_.offered() + kSmallDescriptor > shelf_.limit(); }
+bool Directory::full() const {
+  return descriptors_.offered() + kSmallDescriptor > descriptors_.limit();
+}
 
 // Here and below, a ring may have expired since the last review.
 std::size_t Directory::arc_count() const {
@@ -92,15 +94,15 @@ std::vector<wire::ArcName> Directory::sure_arcs() const {
 }
 
 SeatHealth Directory::health() const {
-  SeatHealth health{.cannot_store = shelf_.failure() || !shelf_.readable()};
+  SeatHealth health{.cannot_store = descriptors_.failure() || !descriptors_.readable()};
   for (const wire::ArcName& arc : sure_arcs()) health.sure.push_back({arc.ring.period, arc.index});
   return health;
 }
 
 std::optional<Incarnation> Directory::incarnation_to_list() const {
-  const auto& saved = shelf_.saved_incarnation();
+  const auto& saved = descriptors_.saved_incarnation();
   if (!saved || saved == context_.incarnation) return context_.incarnation;
-  if (!shelf_.failure()) {
+  if (!descriptors_.failure()) {
     const bool slow = context_.scheduler.now() >= context_.started + kUsualCommit;
     return slow ? std::optional(context_.incarnation) : std::nullopt;
   }
@@ -159,7 +161,7 @@ wire::DirectoryReply Directory::show(const wire::RingName& ring, const BlindedKe
     return wire::Expired{present};
   if (!seating) return wire::Declined::kNotResponsible;
   // Read first: a failed read makes the seat unsure.
-  Shelf::Held held = shelf_.find(seating->arc, key);
+  DescriptorStore::Held held = descriptors_.find(seating->arc, key);
   wire::Shown shown{standing(*seating), std::move(held.descriptor)};
   const auto later = unstored_.find({ring, key});
   if (later != unstored_.end() && later->second > held.precedence.generation)
@@ -170,7 +172,7 @@ wire::DirectoryReply Directory::show(const wire::RingName& ring, const BlindedKe
 wire::DirectoryReply Directory::holding(const wire::RingName& ring, const BlindedKey& key) {
   const auto seating = place(ring, key);
   if (!seating) return wire::Declined::kNotResponsible;
-  const Shelf::Held held = shelf_.find(seating->arc, key);
+  const DescriptorStore::Held held = descriptors_.find(seating->arc, key);
   return wire::Holding{standing(*seating),
                        held.descriptor.empty() ? Digest{} : descriptor_digest(held.descriptor),
                        context_.incarnation};
@@ -179,9 +181,9 @@ wire::DirectoryReply Directory::holding(const wire::RingName& ring, const Blinde
 std::optional<wire::DirectoryReply> Directory::notice(
     const wire::RingName& ring, const BlindedKey& key,
     const std::optional<wire::Precedence>& offered) {
-  const Notices::Notice* known = shelf_.notices().find(ring, key);
+  const Notices::Notice* known = descriptors_.notices().find(ring, key);
   const auto seating = known != nullptr ? place(ring, key) : std::nullopt;
-  if (!seating || !shelf_.find(seating->arc, key).is_below(known->precedence) ||
+  if (!seating || !descriptors_.find(seating->arc, key).is_below(known->precedence) ||
       offered >= known->precedence) {
     return std::nullopt;
   }
@@ -201,9 +203,9 @@ wire::DirectoryReply Directory::note(const Bytes& bytes) {
   const auto seating = place(ring, key);
   if (!seating) return wire::Declined::kNotResponsible;
   const wire::Precedence precedence = precedence_of(*descriptor);
-  if (shelf_.find(seating->arc, key).is_below(precedence)) {
+  if (descriptors_.find(seating->arc, key).is_below(precedence)) {
     if (!is_signed(*descriptor)) return wire::Declined::kInvalid;
-    shelf_.add_notice({seating->arc, key, precedence, bytes});
+    descriptors_.add_notice({seating->arc, key, precedence, bytes});
   }
   return holding(ring, key);
 }
@@ -213,10 +215,10 @@ std::optional<wire::DirectoryReply> Directory::refuse_space(const wire::PutDescr
                                                             const Digest& challenge) const {
   const std::size_t size = offer.descriptor.size();
   if (size <= held) return std::nullopt;
-  if (shelf_.offered() + (size - held) > shelf_.limit()) return wire::Declined::kFull;
+  if (descriptors_.offered() + (size - held) > descriptors_.limit()) return wire::Declined::kFull;
   // Or a burst would all pay the price from before it.
   const puzzle::Effort effort = toll_for(toll_stage(context_.rings.view()), size,
-                                         shelf_.offered() + growing_, shelf_.limit());
+                                         descriptors_.offered() + growing_, descriptors_.limit());
   if (effort == 0 ||
       (offer.work && offer.work->effort >= effort && puzzle::verify(challenge, *offer.work))) {
     return std::nullopt;
@@ -231,7 +233,7 @@ void Directory::put(const wire::PutDescriptor& offer, const Reply& reply) {
   const BlindedKey key = descriptor->certificate.blinded;
   const auto seating = place(ring, key);
   if (!seating) return reply(wire::Declined::kNotResponsible);
-  const auto [precedence, held] = shelf_.find(seating->arc, key);
+  const auto [precedence, held] = descriptors_.find(seating->arc, key);
   const BlindedGeneration generation = generation_of(descriptor->certificate.signer);
   if (!held.empty() && generation > precedence.generation && verify(descriptor->certificate)) {
     BlindedGeneration& latest = unstored_.try_emplace({ring, key}, generation).first->second;
@@ -241,25 +243,25 @@ void Directory::put(const wire::PutDescriptor& offer, const Reply& reply) {
   if (const auto refusal = refuse_space(offer, held.size(), challenge)) return reply(*refusal);
   if (held != offer.descriptor && !is_signed(*descriptor)) return reply(wire::Declined::kInvalid);
 
-  Shelf::Item item{seating->arc, key, {precedence_of(*descriptor), offer.descriptor}};
+  DescriptorStore::Item item{seating->arc, key, {precedence_of(*descriptor), offer.descriptor}};
   const std::size_t growth =
       offer.descriptor.size() - std::min(offer.descriptor.size(), held.size());
   growing_ += growth;
   // The answer is made once the write is on the disk, and at the generation of that moment. So a
   // seat that copies this one at a later generation gets whatever it vouched for at an earlier one.
-  shelf_.write({std::move(item)}, Shelf::Source::kService,
-               [=, this, digest = descriptor_digest(offer.descriptor),
-                offered = precedence_of(*descriptor)](std::optional<wire::Declined> declined) {
-                 growing_ -= growth;
-                 if (declined) return reply(*declined);
-                 const auto noted = unstored_.find({ring, key});
-                 if (noted != unstored_.end() && noted->second <= generation)
-                   unstored_.erase(noted);
-                 if (const auto higher = notice(ring, key, offered)) return reply(*higher);
-                 const auto answer = holding(ring, key);
-                 const auto* kept = std::get_if<wire::Holding>(&answer);
-                 reply(kept != nullptr && kept->digest == digest ? answer : show(ring, key));
-               });
+  descriptors_.write(
+      {std::move(item)}, DescriptorStore::Source::kService,
+      [=, this, digest = descriptor_digest(offer.descriptor),
+       offered = precedence_of(*descriptor)](std::optional<wire::Declined> declined) {
+        growing_ -= growth;
+        if (declined) return reply(*declined);
+        const auto noted = unstored_.find({ring, key});
+        if (noted != unstored_.end() && noted->second <= generation) unstored_.erase(noted);
+        if (const auto higher = notice(ring, key, offered)) return reply(*higher);
+        const auto answer = holding(ring, key);
+        const auto* kept = std::get_if<wire::Holding>(&answer);
+        reply(kept != nullptr && kept->digest == digest ? answer : show(ring, key));
+      });
 }
 
 std::optional<Bytes> Directory::page(const NodeId& peer, const wire::CatchUpRequest& request) {
@@ -276,20 +278,21 @@ std::optional<Bytes> Directory::page(const NodeId& peer, const wire::CatchUpRequ
   const auto& held = request.held;
   auto listed = held.begin();
   std::size_t size = 0;
-  shelf_.scan(request.arc, request.first, [&](const BlindedKey& key, const Shelf::Held& ours) {
-    while (listed != held.end() && listed->key < key) ++listed;
-    if (size >= wire::kCatchUpPageSize ||
-        (listed == held.end() && held.size() >= wire::kMostListed)) {
-      reply.next = key;
-      return false;
-    }
-    if (listed == held.end() || listed->key != key || listed->precedence < ours.precedence) {
-      reply.descriptors.push_back(ours.descriptor);
-      size += ours.descriptor.size();
-    }
-    return true;
-  });
-  return shelf_.readable() ? std::optional(wire::encode(reply)) : std::nullopt;
+  descriptors_.scan(
+      request.arc, request.first, [&](const BlindedKey& key, const DescriptorStore::Held& ours) {
+        while (listed != held.end() && listed->key < key) ++listed;
+        if (size >= wire::kCatchUpPageSize ||
+            (listed == held.end() && held.size() >= wire::kMostListed)) {
+          reply.next = key;
+          return false;
+        }
+        if (listed == held.end() || listed->key != key || listed->precedence < ours.precedence) {
+          reply.descriptors.push_back(ours.descriptor);
+          size += ours.descriptor.size();
+        }
+        return true;
+      });
+  return descriptors_.readable() ? std::optional(wire::encode(reply)) : std::nullopt;
 }
 
 }  // namespace lh

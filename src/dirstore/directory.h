@@ -41,7 +41,7 @@ class Directory {
   // Whether it has reached its storage limit.
   bool full() const;
 
-  const Shelf& shelf() const { return shelf_; }
+  const DescriptorStore& descriptors() const { return descriptors_; }
 
  private:
   using Reply = std::function<void(const wire::DirectoryReply&)>;
@@ -68,7 +68,7 @@ class Directory {
   std::optional<Bytes> page(const NodeId& peer, const wire::CatchUpRequest& request);
 
   const std::function<bool(const wire::ArcName&)> sits_on_;
-  Shelf shelf_;
+  DescriptorStore descriptors_;
   SealLabel label_;
   // When a newcomer first asked at each generation that the store has failed to take.
   std::map<Generation, Time> asked_to_seal_;

@@ -11,13 +11,13 @@ std::optional<ArcSeat::Tenure> ArcSeat::tenure(const std::optional<Seating>& sea
 }
 
 bool ArcSeat::sure() const {
-  if (!sure_for_ || !context_.shelf.readable()) return false;
+  if (!sure_for_ || !context_.descriptors.readable()) return false;
   const auto seating = context_.rings.seating(arc_);
   if (!seating || sure_for_ != tenure(seating)) return false;
   if (has_founders_disk_) return true;
   // Until its disk says that it has caught up, a restart would make it a newcomer again, or an
   // emptied founder.
-  const Shelf::ArcRecord* saved = context_.shelf.saved_record(arc_, seating->seed);
+  const DescriptorStore::ArcRecord* saved = context_.descriptors.saved_record(arc_, seating->seed);
   return saved != nullptr && saved->sure_at >= sure_for_->joined;
 }
 
@@ -38,9 +38,9 @@ void ArcSeat::review() {
   const Task become_sure = [this, present, seating = *seating] {
     sure_for_ = present;
     const auto founder = ring_of(context_, seating).founding_incarnation(context_.id, arc_.index);
-    has_founders_disk_ =
-        present->joined == 0 && (std::ranges::count(context_.shelf.incarnations(), founder) > 0 ||
-                                 context_.shelf.was_sure_before_upgrade(arc_));
+    has_founders_disk_ = present->joined == 0 &&
+                         (std::ranges::count(context_.descriptors.incarnations(), founder) > 0 ||
+                          context_.descriptors.was_sure_before_upgrade(arc_));
     note_sure(context_, seating);
   };
   if (founded_ring()) return become_sure();

@@ -3,8 +3,8 @@
 #include "base/random.h"
 #include "circuit/courier.h"
 #include "directory/rings.h"
+#include "dirstore/descriptor_store.h"
 #include "dirstore/seal_label.h"
-#include "dirstore/shelf.h"
 
 namespace lh {
 
@@ -15,7 +15,7 @@ struct SeatContext {
   RosterRings& rings;
   // Carries CatchUpRequests to the other seats, as this relay.
   Courier& peers;
-  Shelf& shelf;
+  DescriptorStore& descriptors;
   const SealLabel& label;
   NodeId id;
   Incarnation incarnation;

@@ -67,9 +67,10 @@ std::optional<Incarnation> DirectoryServer::incarnation_to_list() const {
 }
 
 std::optional<std::string> DirectoryServer::trouble() const {
-  const Shelf& shelf = state_->directory.shelf();
-  if (shelf.failure()) return "cannot write the descriptor store: " + *shelf.failure();
-  if (!shelf.readable()) return "cannot read the descriptor store; restart the relay to replace it";
+  const DescriptorStore& descriptors = state_->directory.descriptors();
+  if (descriptors.failure()) return "cannot write the descriptor store: " + *descriptors.failure();
+  if (!descriptors.readable())
+    return "cannot read the descriptor store; restart the relay to replace it";
   if (state_->directory.full()) {
     return "the descriptor store has reached its limit, and refuses new services";
   }
@@ -93,9 +94,12 @@ Json DirectoryServer::status() const {
                      {"succeeds", own.size() > 1 ? Json(to_text(own[1].id)) : Json()},
                      {"sure", std::ranges::count(sure, arc) > 0}});
   }
-  return {{"arcs", directory.arc_count()},     {"sure_arcs", sure.size()},
-          {"seats", std::move(seats)},         {"descriptors", directory.shelf().count()},
-          {"bytes", directory.shelf().used()}, {"limit", directory.shelf().limit()}};
+  return {{"arcs", directory.arc_count()},
+          {"sure_arcs", sure.size()},
+          {"seats", std::move(seats)},
+          {"descriptors", directory.descriptors().count()},
+          {"bytes", directory.descriptors().used()},
+          {"limit", directory.descriptors().limit()}};
 }
 
 }  // namespace lh

@@ -13,7 +13,7 @@ foreach(name
     guard/pins_file config/arguments config/config config/setting control/answer control/control
     dirstore/arc_record dirstore/catch_up dirstore/seat_reading
     directory/descriptor dirstore/directory dirstore/notices dirstore/seal_label
-    directory/rings dirstore/seat dirstore/shelf directory/toll feed/enrolment http/html
+    directory/rings dirstore/seat dirstore/descriptor_store directory/toll feed/enrolment http/html
     http/http_message launcher/pasted_url
     names/name names/name_list proxy/address_book proxy/browser_headers proxy/dialect proxy/error_page
     proxy/failure proxy/http_exchange proxy/http_proxy proxy/socks)

@@ -114,7 +114,7 @@ TEST(Directory, WhenFullDeclinesNewServicesButNotOldOnesOrCatchingUp) {
   EXPECT_TRUE(scene.directory(seats[0])->lagging());
   scene.run(kStartPause + 1s);
   EXPECT_FALSE(scene.directory(seats[0])->lagging());
-  EXPECT_EQ(scene.directory(seats[0])->shelf().count(), 3U);
+  EXPECT_EQ(scene.directory(seats[0])->descriptors().count(), 3U);
 }
 
 TEST(Directory, OnceSteadyHasStartedASeatTakesRightWorkAloneAndDeclinesWhenFull) {
@@ -152,7 +152,7 @@ class PeerWithJunk : public testing::Test {
     scene_.restart(seats_[1], 0);
     scene_.run(20s);
   }
-  std::uint64_t used() const { return scene_.directory(seats_[1])->shelf().used(); }
+  std::uint64_t used() const { return scene_.directory(seats_[1])->descriptors().used(); }
   bool catches_up() {
     scene_.fate = [](const World::Message&) { return World::Fate{}; };
     scene_.run(10s);
@@ -190,7 +190,7 @@ TEST_F(PeerWithJunk, BuysNoSpaceInALaterPeriod) {
   scene_.run_signed(10s);
   ASSERT_EQ(used(), 0U);
   ASSERT_THAT(ask(scene_, seats_[1], put(scene_, scene_.neighbour(scene_.period()), 1)), is_held());
-  EXPECT_EQ(scene_.directory(seats_[1])->shelf().offered(), used());
+  EXPECT_EQ(scene_.directory(seats_[1])->descriptors().offered(), used());
 }
 
 TEST(Directory, AsksTheTollOfItsNetworksStage) {
@@ -212,7 +212,7 @@ TEST(Directory, ABurstPaysAsIfItCameOneByOne) {
   for (int i = 0; i < 40; ++i)
     seat.handle(put(scene, scene.neighbour(scene.period()), 1), [](const auto&) {});
   scene.run(1s);
-  EXPECT_EQ(seat.shelf().count(), 11U);
+  EXPECT_EQ(seat.descriptors().count(), 11U);
 }
 
 TEST(Directory, ChargesWorkForSpaceAsItFills) {
@@ -251,7 +251,7 @@ TEST(Directory, CatchesUpInPagesAndCopiesOnlyWhatIsNew) {
   scene.restart(seats[0], 0);
   scene.run(5s);
   EXPECT_TRUE(scene.sure(seats[0], scene.period()));
-  EXPECT_EQ(scene.directory(seats[0])->shelf().count(), 600U);
+  EXPECT_EQ(scene.directory(seats[0])->descriptors().count(), 600U);
 
   for (std::size_t i = 0; i < 600; i += 30) publish(services[i], 2, 1);
   std::size_t requests = 0;
@@ -309,7 +309,7 @@ TEST(Directory, CatchingUpStoresNothingThatIsNotSigned) {
   for (const auto seat : seats) scene.restart(seat, 0);
   scene.run(10s);
   ASSERT_TRUE(scene.sure(seats[1], scene.period()));
-  EXPECT_EQ(scene.directory(seats[0])->shelf().count(), 0U);
+  EXPECT_EQ(scene.directory(seats[0])->descriptors().count(), 0U);
   EXPECT_FALSE(scene.sure(seats[0], scene.period()));
 }
 

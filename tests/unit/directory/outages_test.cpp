@@ -504,7 +504,7 @@ TEST_F(EarlierReleasesRing, ASeatThatWasBehindGivesUpItsTwin) {
   directory(behind)->handle(wire::encode<wire::DirectoryRequest>(wire::PutDescriptor{false, twin}),
                             [](const auto&) {});
   run(100ms);
-  ASSERT_EQ(directory(behind)->shelf().count(), 1U);
+  ASSERT_EQ(directory(behind)->descriptors().count(), 1U);
   settle();
   fate = [=](const Message& message) { return Fate{.back = message.to == behind ? 1ms : 10ms}; };
   EXPECT_EQ(fetched(), 1U);

@@ -43,7 +43,7 @@ class Scene : public World {
   std::size_t stored() const {
     std::size_t count = 0;
     for (Node relay = 0; relay < options.relays; ++relay) {
-      if (directory(relay) != nullptr) count += directory(relay)->shelf().count();
+      if (directory(relay) != nullptr) count += directory(relay)->descriptors().count();
     }
     return count;
   }

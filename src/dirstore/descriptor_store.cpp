@@ -1,4 +1,4 @@
-#include "dirstore/shelf.h"
+#include "dirstore/descriptor_store.h"
 
 #include <utility>
 
@@ -40,8 +40,8 @@ std::optional<Value> stored(Store& store, ByteSpan key) {
 
 // A record is a descriptor, which was checked before it was stored. Release 0.1.0 at times stored a
 // twin before it, and the next two a few bytes after it.
-Shelf::Held unpack(ByteSpan record) {
-  Shelf::Held held;
+DescriptorStore::Held unpack(ByteSpan record) {
+  DescriptorStore::Held held;
   for (wire::Descriptor descriptor; record.size() >= kSmallDescriptor; descriptor = {}) {
     wire::Reader reader(record);
     if (!reader.get(descriptor)) break;
@@ -53,14 +53,16 @@ Shelf::Held unpack(ByteSpan record) {
 
 template <class Records>
 auto* find_record(Records& records, const wire::ArcName& arc, const Digest& seed) {
-  const auto found = std::ranges::find_if(
-      records, [&](const Shelf::ArcRecord& it) { return it.arc == arc && it.seed == seed; });
+  const auto found = std::ranges::find_if(records, [&](const DescriptorStore::ArcRecord& it) {
+    return it.arc == arc && it.seed == seed;
+  });
   return found != records.end() ? &*found : nullptr;
 }
 
 }  // namespace
 
-Shelf::Shelf(Scheduler& scheduler, Store& store, std::uint64_t limit, Incarnation incarnation)
+DescriptorStore::DescriptorStore(Scheduler& scheduler, Store& store, std::uint64_t limit,
+                                 Incarnation incarnation)
     : scheduler_(scheduler),
       store_(store),
       limit_(limit),
@@ -79,12 +81,12 @@ Shelf::Shelf(Scheduler& scheduler, Store& store, std::uint64_t limit, Incarnatio
   flush_soon();
 }
 
-std::uint64_t Shelf::less_copies(std::uint64_t used, const Copies& copies) {
+std::uint64_t DescriptorStore::less_copies(std::uint64_t used, const Copies& copies) {
   for (const Copied& copied : copies) used -= std::min(used, copied.bytes);
   return used;
 }
 
-void Shelf::recount() {
+void DescriptorStore::recount() {
   used_ = count_ = 0;
   copies_ = stored<Copies>(store_, kCopiesKey).value_or(Copies{});
   store_.scan(kDescriptorKeys, [this](ByteSpan, ByteSpan record) {
@@ -94,11 +96,12 @@ void Shelf::recount() {
   });
 }
 
-Shelf::Held Shelf::find(const wire::ArcName& arc, const BlindedKey& key) {
+DescriptorStore::Held DescriptorStore::find(const wire::ArcName& arc, const BlindedKey& key) {
   return unpack(store_.get(record_key(arc, key)).value_or(Bytes{}));
 }
 
-void Shelf::scan(const wire::ArcName& arc, const BlindedKey& first, const Visitor& visit) {
+void DescriptorStore::scan(const wire::ArcName& arc, const BlindedKey& first,
+                           const Visitor& visit) {
   store_.scan(record_key(arc, first), [&](ByteSpan key, ByteSpan value) {
     const auto record = wire::decode<RecordKey>(key);
     if (!record || record->arc != arc) return false;
@@ -107,7 +110,7 @@ void Shelf::scan(const wire::ArcName& arc, const BlindedKey& first, const Visito
   });
 }
 
-void Shelf::write(std::vector<Item> items, Source source, Written done) {
+void DescriptorStore::write(std::vector<Item> items, Source source, Written done) {
   if (waiting_.size() >= kMostWaiting) {
     return scheduler_.defer(lifetime_.guard([done] { done(wire::Declined::kBusy); }));
   }
@@ -115,7 +118,7 @@ void Shelf::write(std::vector<Item> items, Source source, Written done) {
   flush_soon();
 }
 
-bool Shelf::may_copy(const NodeId& peer, std::uint64_t bytes) {
+bool DescriptorStore::may_copy(const NodeId& peer, std::uint64_t bytes) {
   if (used_ <= limit_ / 2) overdrafts_.clear();
   least_used_ = std::min(least_used_, used_);
   if (bytes == 0 || used_ + bytes <= limit_) return true;
@@ -128,17 +131,18 @@ bool Shelf::may_copy(const NodeId& peer, std::uint64_t bytes) {
   return true;
 }
 
-void Shelf::add_notice(Notices::Notice notice) {
+void DescriptorStore::add_notice(Notices::Notice notice) {
   notices_.add(std::move(notice));
   if (!failure_ && !notices_.saved()) flush_soon();
 }
 
-Shelf::ArcRecord Shelf::record(const wire::ArcName& arc, const Digest& seed) const {
+DescriptorStore::ArcRecord DescriptorStore::record(const wire::ArcName& arc,
+                                                   const Digest& seed) const {
   const ArcRecord* found = find_record(records_, arc, seed);
   return found != nullptr ? *found : ArcRecord{arc, seed};
 }
 
-void Shelf::set_record(const ArcRecord& record) {
+void DescriptorStore::set_record(const ArcRecord& record) {
   ArcRecord* found = find_record(records_, record.arc, record.seed);
   if (found != nullptr && *found == record) return;
   (found != nullptr ? *found : records_.emplace_back()) = record;
@@ -146,22 +150,24 @@ void Shelf::set_record(const ArcRecord& record) {
   flush_soon();
 }
 
-const Shelf::ArcRecord* Shelf::saved_record(const wire::ArcName& arc, const Digest& seed) const {
+const DescriptorStore::ArcRecord* DescriptorStore::saved_record(const wire::ArcName& arc,
+                                                                const Digest& seed) const {
   return find_record(saved_records_, arc, seed);
 }
 
-bool Shelf::was_sure_before_upgrade(const wire::ArcName& arc) const {
+bool DescriptorStore::was_sure_before_upgrade(const wire::ArcName& arc) const {
   return std::ranges::any_of(
       past_.arcs, [&](const OldArcMark& mark) { return mark.arc == arc && mark.once_sure; });
 }
 
-Epoch Shelf::sure_epoch_before_upgrade(const wire::ArcName& arc, const Digest& seed) const {
+Epoch DescriptorStore::sure_epoch_before_upgrade(const wire::ArcName& arc,
+                                                 const Digest& seed) const {
   const auto seat = std::ranges::find(farewell_.seats, arc, &Farewell::Seat::arc);
   if (seat == farewell_.seats.end() || !seat->sure_for) return 0;
   return seat->sure_for->seed == seed ? seat->sure_for->epoch : 0;
 }
 
-void Shelf::tidy(Period oldest, Period oldest_derived) {
+void DescriptorStore::tidy(Period oldest, Period oldest_derived) {
   if (oldest != oldest_ || oldest_derived != oldest_derived_) {
     oldest_ = oldest;
     oldest_derived_ = oldest_derived;
@@ -177,17 +183,17 @@ void Shelf::tidy(Period oldest, Period oldest_derived) {
   if (may_have_expired_ || records_unsaved_) flush_soon();
 }
 
-void Shelf::probe_after(Duration idle) {
+void DescriptorStore::probe_after(Duration idle) {
   if (committing_ || scheduler_.now() < committed_at_ + idle) return;
   records_unsaved_ = true;
   flush_soon();
 }
 
-void Shelf::flush_soon() {
+void DescriptorStore::flush_soon() {
   if (!committing_ && !flush_.running()) flush_.start(0s, [this] { flush(); });
 }
 
-void Shelf::flush() {
+void DescriptorStore::flush() {
   Batch& batch =
       committing_.emplace(Batch{{}, std::exchange(waiting_, {}), used_, count_, copies_});
   if (may_have_expired_) add_expired(batch);
@@ -211,7 +217,7 @@ void Shelf::flush() {
                 lifetime_.guard([this](const auto& failure) { finish(failure); }));
 }
 
-void Shelf::add_expired(Batch& batch) {
+void DescriptorStore::add_expired(Batch& batch) {
   std::optional<Bytes> from = copy_of(kDescriptorKeys);
   const auto erase = [&](ByteSpan key, ByteSpan value) {
     const auto record = wire::decode<RecordKey>(key);
@@ -234,7 +240,7 @@ void Shelf::add_expired(Batch& batch) {
   std::erase_if(batch.copies, [this](const Copied& copied) { return copied.period < oldest_; });
 }
 
-void Shelf::add_item(Batch& batch, Write& write, Item& item) {
+void DescriptorStore::add_item(Batch& batch, Write& write, Item& item) {
   Bytes key = record_key(item.arc, item.key);
   const auto pending = batch.changes.find(key);
   const auto record = pending == batch.changes.end() ? store_.get(key) : pending->second;
@@ -259,7 +265,7 @@ void Shelf::add_item(Batch& batch, Write& write, Item& item) {
   batch.changes[std::move(key)] = std::move(descriptor);
 }
 
-void Shelf::finish(const std::optional<std::string>& failure) {
+void DescriptorStore::finish(const std::optional<std::string>& failure) {
   const Batch batch = std::move(*committing_);
   committing_.reset();
   if (failure) {

@@ -13,7 +13,7 @@ namespace lh {
 // What one directory keeps on its disk: under each key the descriptor that takes precedence, and
 // what it must remember of its arcs. Writes that arrive during one commit share the next, and reads
 // show only what is committed. In memory there is just the latter, and at most kMostWaiting writes.
-class Shelf {
+class DescriptorStore {
  public:
   static constexpr std::size_t kMostWaiting = 1024;
 
@@ -51,7 +51,7 @@ class Shelf {
   using Written = std::function<void(std::optional<wire::Declined>)>;
   using Visitor = std::function<bool(const BlindedKey&, const Held&)>;
 
-  Shelf(Scheduler& scheduler, Store& store, std::uint64_t limit, Incarnation incarnation);
+  DescriptorStore(Scheduler& scheduler, Store& store, std::uint64_t limit, Incarnation incarnation);
 
   Held find(const wire::ArcName& arc, const BlindedKey& key);
   // In the order of their keys, while `visit` returns true.
