@@ -40,7 +40,7 @@ AclStore::AclStore(Scheduler& scheduler, Random& random, const Path& state, std:
 void AclStore::configure(StoredService& found, bool on_trial) {
   on_trial_ = on_trial;
   record_->set_mode(found.config.clients);
-  const bool has_list = record_->mode() == ClientRecord::Mode::kListed;
+  const bool has_list = record_->has_list();
   setting_ = has_list ? *found.config.clients : ClientKeys();
   // A copy of keys/ without the list is the way to give a new host fewer clients.
   StoredHosts copied = found.hosts;
@@ -87,7 +87,7 @@ void AclStore::take_place() {
 }
 
 void AclStore::review() {
-  if (record_->mode() == ClientRecord::Mode::kListed) {
+  if (record_->has_list()) {
     follow_lists();
     for (const auto& [client, key] : GuestList(list_.allowed())) {
       if (std::ranges::count(record_->struck(), key) == 0) continue;
@@ -136,7 +136,7 @@ void AclStore::when_stored(const DiskDone& done) {
 
 void AclStore::check_allow(const NamedClient& client) const {
   if (client.key == universal_reader().public_key()) throw UsageError("everybody has that key");
-  if (record_->mode() != ClientRecord::Mode::kListed) {
+  if (!record_->has_list()) {
     throw UsageError(
         fmt::format("service '{}' is open to all; set private = true first", service_));
   }
@@ -186,8 +186,7 @@ std::optional<DhPublic> AclStore::key_of(const std::string& client) const {
   if (const auto key = record_->former_key(client)) return key;
   // Only with its checksum, or a slip would pass for a revocation.
   const auto key = parse_client_key(client);
-  const bool has_list = record_->mode() == ClientRecord::Mode::kListed;
-  return has_list && key && format_client_key(*key) == client ? key : std::nullopt;
+  return record_->has_list() && key && format_client_key(*key) == client ? key : std::nullopt;
 }
 
 DhPublic AclStore::revoke(const std::string& client, const DiskDone& done) {
@@ -229,7 +228,7 @@ std::optional<std::string> AclStore::disk_trouble() const {
 }
 
 std::optional<std::string> AclStore::open_question(bool has_other_hosts) const {
-  if (record_->mode() != ClientRecord::Mode::kListed) return std::nullopt;
+  if (!record_->has_list()) return std::nullopt;
   if (const NamedClients& missing = record_->missing(); has_other_hosts && !missing.empty()) {
     const auto& [name, key] = missing.front();
     const std::string text = format_client_key(key);

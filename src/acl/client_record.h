@@ -1,16 +1,12 @@
 #pragma once
 
-#include <functional>
-
-#include "acl/revocations.h"
 #include "crypto/key_generation.h"
 #include "crypto/signing.h"
+#include "keys/shared_record.h"
 
 namespace lh {
 
 using ClientKeys = std::vector<DhPublic>;
-// By InstanceId::host.
-using Hosts = std::vector<std::uint32_t>;
 
 struct NamedClient {
   // One that has no other goes by its key, as `client key` prints it.
@@ -66,11 +62,9 @@ struct StoredHosts {
 // which no `allow` on this host has lifted. Only `revoke` makes a revocation, and nothing else
 // travels. It has no disk or network: AclStore gives it the operator's words and stores it, and
 // Membership gives it the other hosts' revocations.
-class ClientRecord {
+class ClientRecord final : public SharedRecord {
  public:
   enum class Mode : std::uint8_t { kOpen, kAnyKey, kListed };
-
-  Readers admitted() const;
 
   // From ServiceConfig::clients.
   void set_mode(const Readers& clients);
@@ -86,8 +80,6 @@ class ClientRecord {
   void follow(const ClientKeys& setting, const NamedClients& named);
   // The same, but only for a list that has never been applied.
   void follow_unknown(const ClientKeys& setting, const NamedClients& named);
-  // No other host could admit them.
-  void forget_missing() { version_ += std::exchange(kept_.missing, {}).size(); }
   // From now on it admits none but these, which the process that has replaced it admits.
   void narrow(const ClientKeys& keys);
 
@@ -97,30 +89,28 @@ class ClientRecord {
   void revoke(const NamedClient& client, WallTime now, Random& random);
   void finish(const std::string& name);
 
-  void merge(const Revocations::List& revocations);
-  // From a descriptor that lists only this host's earlier runs, and so is older than any `allow` of
-  // this one. A service that stores nothing has no other record of them.
-  void merge_earlier(Revocations::List revocations);
-  void note_host(std::uint32_t host);
-  void forget_host(std::uint32_t host);
-  void set_given_up(const InstanceId& run, bool given_up);
-  bool is_given_up(const InstanceId& run) const;
+  std::uint64_t version() const override { return version_; }
+  Readers admitted() const override;
+  bool has_list() const override { return mode_ == Mode::kListed; }
+  const Revocations& revocations() const override { return revocations_; }
+  void merge(const Revocations::List& revocations) override;
+  void merge_earlier(Revocations::List revocations) override;
+  const Hosts& hosts() const override { return kept_.hosts; }
+  void note_host(std::uint32_t host) override;
+  void forget_host(std::uint32_t host) override;
+  void set_given_up(const InstanceId& run, bool given_up) override;
+  bool is_given_up(const InstanceId& run) const override;
+  bool has_missing() const override { return !kept_.missing.empty(); }
+  void forget_missing() override { version_ += std::exchange(kept_.missing, {}).size(); }
 
   Mode mode() const { return mode_; }
-  const Revocations& revocations() const { return revocations_; }
   bool is_revoked(const DhPublic& key) const;
   const std::optional<ClientKeys>& setting() const { return kept_.setting; }
   const ClientKeys& struck() const { return kept_.struck; }
   const NamedClients& missing() const { return kept_.missing; }
-  const Hosts& hosts() const { return kept_.hosts; }
   // Of a client that is on no list, and is missing or has an unfinished `revoke`.
   std::optional<DhPublic> former_key(const std::string& name) const;
   ClientDecisions decisions() const;
-  // It rises with any change.
-  std::uint64_t version() const { return version_; }
-
-  // Whether this version would outlast the process, as far as its service stores anything.
-  std::function<bool()> is_stored = [] { return true; };
 
  private:
   ClientKeys listed() const;

@@ -4,15 +4,14 @@
 #include <utility>
 
 #include "backend/alias.h"
+#include "backend/deaf_listener.h"
 
 namespace lh {
 namespace {
 
-constexpr Duration kProbeGap = 2s;
 constexpr Duration kBacklogPause = 5ms;
 // Well inside the time that a client gives a connection.
 constexpr Duration kLongestAwaited = 15s;
-constexpr Duration kLongestStall = 60s;
 
 // A backend must never take a connection that was dropped for a visitor's empty stream.
 std::unique_ptr<Dialling> dial(Loop& loop, const SocketAddress& address,
@@ -86,7 +85,7 @@ void Backend::look() {
 
 void Backend::probe() {
   // A probe that hangs is given up by the next.
-  next_probe_.start(kProbeGap, [this] { probe(); });
+  next_probe_.start(DialPatience::kMost, [this] { probe(); });
   if (probe_) {
     refusing_ = false;
     hear_nothing();
@@ -142,7 +141,7 @@ void Backend::learn(std::error_code outcome) {
 // It may only have a full backlog, so it stays up for as long as a visitor would wait.
 void Backend::hear_nothing() {
   if (!silent_since_) silent_since_ = loop_.now();
-  if (unseen_ && loop_.now() - *silent_since_ >= kLongestStall) up_ = false;
+  if (unseen_ && loop_.now() - *silent_since_ >= kLongestDeafness) up_ = false;
   probe_soon();
 }
 
@@ -155,7 +154,7 @@ void Backend::set_up(bool up) {
 }
 
 void Backend::probe_soon() {
-  if (!next_probe_.running()) next_probe_.start(kProbeGap, [this] { probe(); });
+  if (!next_probe_.running()) next_probe_.start(DialPatience::kMost, [this] { probe(); });
 }
 
 BackendDial::BackendDial(std::shared_ptr<Backend> backend, Workers& workers, OpenFiles::Lease file,
@@ -166,7 +165,7 @@ BackendDial::BackendDial(std::shared_ptr<Backend> backend, Workers& workers, Ope
       file_(std::move(file)),
       step_(backend_->loop_),
       limit_(backend_->loop_) {
-  limit_.start(caller.awaits ? kLongestAwaited : kLongestStall,
+  limit_.start(caller.awaits ? kLongestAwaited : kLongestDeafness,
                [this] { caller_.awaits ? on_failed(true) : review(); });
   const bool is_free = !backend_->is_distant() && !caller.max_dials;
   is_free && backend_->window_->is_clear(false) ? connect() : join_queue();
@@ -181,7 +180,7 @@ void BackendDial::join_queue() {
 }
 
 void BackendDial::review() {
-  const Time end = backend_->last_taken_ + kLongestStall;
+  const Time end = backend_->last_taken_ + kLongestDeafness;
   if (backend_->loop_.now() >= end) return on_failed(true);
   limit_.start_at(end, [this] { review(); });
 }

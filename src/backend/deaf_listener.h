@@ -6,12 +6,14 @@
 
 namespace lh {
 
+// A backend that takes nobody for this long is given up.
+inline constexpr Duration kLongestDeafness = 60s;
+
 // Finds a hung backend with no probe: one that has left callers in its backlog for a minute, and
 // has taken none and served nobody meanwhile.
 class DeafListener {
  public:
   static constexpr Duration kLookGap = 5s;
-  static constexpr Duration kLongestDeafness = 60s;
 
   bool is_due(Time now) const { return now >= next_look_; }
   // `waiting` is Loop::unattended_callers, and `connected` counts all this host's connections.

@@ -10,6 +10,9 @@ namespace lh {
 // queue of visitors moves by one backlog in this time.
 class DialPatience {
  public:
+  // A probe gets as long.
+  static constexpr Duration kMost = 2s;
+
   // It grows, since the backend may only be far away.
   Duration after(int tries) const { return doubled(kLeast + 2 * round_trip_, tries / 2, kMost); }
 
@@ -25,7 +28,6 @@ class DialPatience {
 
  private:
   static constexpr Duration kLeast = 10ms;
-  static constexpr Duration kMost = 2s;
   // For a busy loop to notice the answer.
   static constexpr Duration kMostLag = 50ms;
   // Without timestamps a repeated dial is not measured. If none is, the line is over a second long.

@@ -33,7 +33,6 @@ constexpr Duration kLongDelay = 400ms;
 // About a round trip to the point, so that each change is felt before the next.
 constexpr Duration kChangeGap = 200ms;
 constexpr Duration kBehindFor = 1s;
-constexpr Duration kPressedFor = 2s;
 
 // Under load the next introductions may be held up on their way here, and the point must not take
 // that for the host's silence. Each beat is earned by some introductions, so that they add little.
@@ -143,7 +142,7 @@ bool Desk::pressed() const {
 }
 
 void Desk::withdraw(bool at_once) {
-  withdrawn_ = true;
+  outbox_.withdrawn = true;
   if (at_once) send();
 }
 
@@ -193,11 +192,11 @@ void Desk::speak() {
     });
   }
   outbox_.credit = credit_;
-  outbox_.withdrawn = withdrawn_;
   // A seat then sends visitors to the other points, before this key has to turn them away.
   const bool behind = now - queued_ < kBehindFor || (key_->leeway && key_->replays.nearly_full());
   outbox_.load = pressed() ? wire::Load::kFull : (behind ? wire::Load::kBehind : wire::Load::kCalm);
-  circuit_.send(wire::encode<wire::FromHost>(std::exchange(outbox_, {})));
+  circuit_.send(
+      wire::encode<wire::FromHost>(std::exchange(outbox_, {.withdrawn = outbox_.withdrawn})));
 }
 
 void Desk::review_credit() {

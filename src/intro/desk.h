@@ -13,6 +13,9 @@ namespace lh {
 // How far the time in a blind hello may be from the host's. Each side is drawn by itself, so that
 // refusals do not show the host's time.
 struct Leeway {
+  // For any hello, since a visitor's network time may lag: a new client's can be 45 s behind.
+  static constexpr auto kLeast = 90s;
+
   std::chrono::milliseconds behind;
   std::chrono::milliseconds ahead;
 };
@@ -84,6 +87,8 @@ class Desk : public std::enable_shared_from_this<Desk> {
   static constexpr wire::Credit kCalmCredit = 5;
   // One that reached its point longer ago is not started: the point might answer for it first.
   static constexpr Duration kOldest = wire::kHostOverdue - 1500ms;
+  // After it has turned a visitor away.
+  static constexpr Duration kPressedFor = 2s;
 
   // The circuit must outlive it.
   Desk(Scheduler& scheduler, Admission& admission, Receiver& receiver, PointCircuit& circuit,
@@ -117,7 +122,6 @@ class Desk : public std::enable_shared_from_this<Desk> {
 
   wire::Credit credit_ = kCalmCredit;
   wire::Credit highest_credit_ = kCalmCredit;
-  bool withdrawn_ = false;
   std::size_t unanswered_ = 0;
   std::size_t waiting_at_point_ = 0;
   std::uint32_t next_number_ = 0;

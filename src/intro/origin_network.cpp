@@ -56,19 +56,6 @@ class DialledCircuit final : public PointCircuit {
   std::unique_ptr<Circuit> circuit_;
 };
 
-class RefusedCircuit final : public PointCircuit {
- public:
-  explicit RefusedCircuit(Scheduler& scheduler) : timer_(scheduler) {
-    timer_.start(0s, [this] { on_closed(); });
-  }
-
-  void send(ByteSpan /*message*/) override {}
-  bool backed_up() const override { return false; }
-
- private:
-  Timer timer_;
-};
-
 }  // namespace
 
 std::optional<NodeId> OriginNetwork::pick(const std::vector<NodeId>& taken) {
@@ -91,7 +78,7 @@ std::uint32_t OriginNetwork::weight(const NodeId& relay) const {
 
 std::unique_ptr<PointCircuit> OriginNetwork::dial(const NodeId& relay) {
   // A point may outlast its relay's bar: at a seat, retired or frozen.
-  if (is_banned(origin_.settled(), relay)) return std::make_unique<RefusedCircuit>(origin_.loop());
+  if (is_banned(origin_.settled(), relay)) return nullptr;
   return std::make_unique<DialledCircuit>(origin_, colour_, relay);
 }
 

@@ -7,13 +7,12 @@
 namespace lh {
 namespace {
 
-constexpr Duration kRegisterWithin = 5s;
 // Each quiet service is probed this often, at eight cells a time. The gap is drawn anew for each
 // word, or a guard and a point could match a circuit by its rhythm.
 constexpr Duration kShortestTrust = 60s;
 constexpr Duration kLongestTrust = 90s;
-// For the answer to a probe, and for that behind a strained guard.
-constexpr Duration kEchoWithin = 5s;
+// For the answer to a registration or a probe, and for a probe's behind a strained guard.
+constexpr Duration kAnswerWithin = 5s;
 constexpr Duration kEchoInStrain = 30s;
 // A registration that lasts this long clears the relay's record.
 constexpr Duration kSteady = 30s;
@@ -22,7 +21,6 @@ constexpr Duration kOfflinePause = 2s;
 // A slow line is strained for good, and must still be rid of a relay that will not have it.
 constexpr Duration kLongestExcuse = 10min;
 constexpr Duration kLateOnTheWay = 150ms;
-constexpr Duration kUsualDial = 1s;
 // Its own, and one to each directory for the descriptor that lists it.
 constexpr std::size_t kCircuitsForNewPoint = 6;
 
@@ -60,7 +58,7 @@ Point::Point(const PointContext& context, const NodeId& relay, const Delegation&
                            revision, Desk::kCalmCredit};
   const auto draw = [&] {
     return std::chrono::floor<std::chrono::milliseconds>(
-        context.random.between(kLeastLeeway, kMostLeeway));
+        context.random.between(Leeway::kLeast, kMostLeeway));
   };
   begin(token, Leeway{draw(), draw()});
 }
@@ -148,13 +146,14 @@ void Point::dial() {
   if (place_) review_place();
   dialled_at_ = context_.scheduler.now();
   circuit_ = context_.network.dial(relay_);
+  if (!circuit_) return lose();
   circuit_->on_open = [this] {
     open_ = true;
     registered_at_ = context_.scheduler.now();
     if (std::exchange(was_slow_, false)) await_answer();
     circuit_->send(
         std::visit([](const auto& it) { return wire::encode<wire::FromHost>(it); }, registration_));
-    timer_.start(kRegisterWithin, [this] { lose(); });
+    timer_.start(kAnswerWithin, [this] { lose(); });
   };
   circuit_->on_message = [this](ByteSpan message) { hear(message); };
   circuit_->on_closed = [this] { lose(); };
@@ -192,7 +191,7 @@ void Point::end_check() {
 }
 
 void Point::await_echo(Time sent) {
-  timer_.start(kEchoWithin, [this, sent] {
+  timer_.start(kAnswerWithin, [this, sent] {
     const bool queued =
         !context_.pace.gate().is_calm() && context_.scheduler.now() < sent + kEchoInStrain;
     queued ? await_echo(sent) : lose();

@@ -29,9 +29,9 @@ struct PointSecrets {
 // breaks, which needs no new descriptor: at once the first time, and then ever more slowly.
 class Point {
  public:
-  // Of a Leeway's sides. A new client's time can be 45 s behind.
-  static constexpr Duration kLeastLeeway = 90s;
+  // Of a Leeway's sides.
   static constexpr Duration kMostLeeway = 120s;
+  static constexpr Duration kUsualDial = 1s;
 
   // With `secrets`, it is one that an earlier run has registered.
   Point(const PointContext& context, const NodeId& relay,

@@ -40,6 +40,7 @@ class PointNetwork {
   virtual bool is_up(const NodeId& relay) const = 0;
   // In kB/s, and 0 if it is not listed.
   virtual std::uint32_t weight(const NodeId& relay) const = 0;
+  // Null if that relay may not be used.
   virtual std::unique_ptr<PointCircuit> dial(const NodeId& relay) = 0;
 };
 

@@ -11,10 +11,9 @@ constexpr Duration kLongestTerm = 24h;
 // For clients that have the old descriptor.
 constexpr Duration kRetiredFor = 10min;
 
-// How long a descriptor waits for points that are on their way, to save a revision. Where relays
-// are full, dials are slow and uneven, so a new service waits this many times as long as its first
-// took.
-constexpr Duration kGather = 1s;
+// To save a revision, a descriptor waits a usual dial's time for points that are on their way.
+// Where relays are full, dials are slow and uneven, so a new service waits this many times as long
+// as its first took.
 constexpr int kFirstDialsInGather = 3;
 constexpr Duration kLongestStart = 10s;
 constexpr Duration kCalmReview = 1min;
@@ -24,10 +23,9 @@ constexpr Duration kShortReview = 1s;
 constexpr Duration kUnvisitedAfter = 15min;
 constexpr std::size_t kMostShunned = 8;
 // A new point needs a new descriptor, and so costs six times what an old one does. Relays that are
-// marked down often come back, so a spare point waits this part of the spread for its own.
+// marked down often come back, so a spare point waits this part of the spread for its own. But not
+// after a long absence.
 constexpr int kGracesInSpread = 3;
-// But not once the service has been without any point for this long.
-constexpr Duration kLongestBare = 10s;
 
 // Introductions a second, from which on a missing point would hold up many visitors.
 constexpr double kPopular = 0.1;
@@ -230,7 +228,7 @@ void PointSet::replace_failed() {
     return !entry.down() && entry.point.ever_registered() && !entry.point.failing();
   };
   const bool may_wait =
-      !popular() && bare_since_ > now - kLongestBare && std::ranges::any_of(points_, is_usable);
+      !popular() && bare_since_ > now - kLongAbsence && std::ranges::any_of(points_, is_usable);
   const Duration grace = may_wait ? context_.pace.spread() / kGracesInSpread : 0s;
   // When all fail, the sessions may have lost their paths too, and could not be told of new points.
   const bool kept = frozen_ && working(listed_) == 0;
@@ -345,7 +343,7 @@ void PointSet::announce(bool waited) {
     start_.reset();
   } else if (!gather_.running()) {
     const Duration so_far = start_ ? context_.scheduler.now() - *begun_ : 0s;
-    gather_.start(std::clamp(kFirstDialsInGather * so_far, kGather, kLongestStart),
+    gather_.start(std::clamp(kFirstDialsInGather * so_far, Point::kUsualDial, kLongestStart),
                   [this] { announce(!is_worth_gathering()); });
   }
   on_change();

@@ -26,6 +26,8 @@ class PointSet {
   static constexpr std::size_t kUsualPoints = 3;
   static constexpr int kMostReplacements = 12;
   static constexpr Duration kReplacementGap = 5min;
+  // With no point. It is longer than it takes to replace a guard.
+  static constexpr Duration kLongAbsence = 10s;
 
   // It never lists more than `most`.
   PointSet(const PointContext& context, std::size_t most);

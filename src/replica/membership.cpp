@@ -32,7 +32,7 @@ bool any_of(const std::map<InstanceId, Sibling>& siblings, Test test) {
 }  // namespace
 
 Membership::Membership(const InstanceId& id, const ServiceConfig& config,
-                       std::shared_ptr<ClientRecord> record)
+                       std::shared_ptr<SharedRecord> record)
     : self_{.id = id,
             .priority = {.preferred = config.precedence != Precedence::kStandby,
                          .shared = config.shared}},
@@ -230,7 +230,7 @@ wire::Knock Membership::knock_for(const Instance& entry) const {
   knock.extensions.set(revocations().digest());
   if (replaced_) knock.extensions.set(wire::ReplacedRun{*replaced_});
   // With more points, a knock may have no room for them.
-  if (record_->mode() == ClientRecord::Mode::kListed && self_.points.size() <= kSmallPrivatePoints)
+  if (record_->has_list() && self_.points.size() <= kSmallPrivatePoints)
     knock.extensions.set(wire::FurtherLoops{further_loops()});
   return knock;
 }
@@ -298,8 +298,7 @@ wire::KnockAnswer Membership::answer(const wire::Knock& knock) const {
                            .revoked_more = !knock.from.points.empty() && !same,
                            .clients = clients_mark_};
   // With no list it would serve the client all the same.
-  const bool lasts =
-      record_->mode() == ClientRecord::Mode::kListed && record_->is_stored() && !owes_news();
+  const bool lasts = record_->has_list() && record_->is_stored() && !owes_news();
   const Held held = !same ? Held::kOthers : lasts ? Held::kStored : Held::kInMemory;
   answer.extensions.set(wire::RevocationsHeld{held});
   return answer;
@@ -440,7 +439,7 @@ void Membership::look() {
 }
 
 void Membership::decide() {
-  if (looked_ && !record_->missing().empty() && !has_other_hosts()) record_->forget_missing();
+  if (looked_ && record_->has_missing() && !has_other_hosts()) record_->forget_missing();
   review_fitness();
   join_shared_rank();
   if (is_leaving(self_.priority) || leader() != nullptr) {

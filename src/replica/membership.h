@@ -3,8 +3,8 @@
 #include <map>
 #include <set>
 
-#include "acl/client_record.h"
 #include "keys/config.h"
+#include "keys/shared_record.h"
 
 namespace lh {
 
@@ -58,7 +58,7 @@ class Membership {
   };
 
   Membership(const InstanceId& id, const ServiceConfig& config,
-             std::shared_ptr<ClientRecord> record);
+             std::shared_ptr<SharedRecord> record);
 
   // It is that instance of an earlier run, which the directories still list alone.
   void resume(const Instance& self);
@@ -113,7 +113,7 @@ class Membership {
   // Those that it has taken for its own dead runs. If this host is a clone of a whole disk, one may
   // be the original, and only cut off.
   const std::vector<Instance>& dropped_runs() const { return dropped_runs_; }
-  ClientRecord& record() { return *record_; }
+  SharedRecord& record() { return *record_; }
   const Revocations& revocations() const { return record_->revocations(); }
   bool is_private() const { return readers_.has_value(); }
   // Those whom the record admits.
@@ -205,7 +205,7 @@ class Membership {
   bool replaces_;
   std::optional<FormerRank> former_rank_;
   bool asks_to_share_;
-  std::shared_ptr<ClientRecord> record_;
+  std::shared_ptr<SharedRecord> record_;
   // What it last saw of the record.
   std::uint64_t record_version_ = 0;
   wire::RevocationsDigest digest_;

@@ -1,4 +1,4 @@
-// The part of Membership that follows the ClientRecord, and finds out which hosts hold its words.
+// The part of Membership that follows the SharedRecord, and finds out which hosts hold its words.
 #include "replica/membership.h"
 #include "wire/codec.h"
 

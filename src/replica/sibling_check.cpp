@@ -12,7 +12,6 @@ constexpr Duration kLeastPatience = 1500ms;
 // No visitor has turned to a host that is starting, so it can afford to be surer.
 constexpr Duration kNewcomersPatience = 3s;
 constexpr int kRoutinePatiences = 5;
-constexpr Duration kPause = 1s;
 // Longer than it takes to notice that its own line is out.
 constexpr Duration kLongestCheck = 20s;
 
@@ -110,7 +109,7 @@ void SiblingCheck::missed(Try& at, Miss miss) {
   at.knocker.reset();
   at.last = miss;
   if (kind_ == Kind::kOnce) return on_done(outcome_);
-  at.pause.start(kPause, [this, &at] { knock(at); });
+  at.pause.start(kSiblingRetry, [this, &at] { knock(at); });
   widen();
   review(miss == Miss::kGone || miss == Miss::kUnheard);
 }
@@ -148,7 +147,7 @@ void SiblingCheck::review(bool by_word) {
   const Time now = origin_.loop().now();
   if (on_stalled && now >= began_ + 2 * evidence.patience) std::exchange(on_stalled, nullptr)();
   if (now >= began_ + due) return on_done({outcome_.edition, outcome_.version, std::nullopt, busy});
-  end_.start_at(std::min(began_ + due, now + kPause), [this] { review(false); });
+  end_.start_at(std::min(began_ + due, now + kSiblingRetry), [this] { review(false); });
 }
 
 }  // namespace lh

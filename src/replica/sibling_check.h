@@ -7,6 +7,9 @@
 
 namespace lh {
 
+// Before a knock or a lookup that has failed is made again.
+inline constexpr Duration kSiblingRetry = 1s;
+
 // What a check has learned without an answer.
 struct CheckEvidence {
   // Of the points: how many there are, and of how many the last word is gone, is busy, and is busy

@@ -13,9 +13,8 @@ using Role = Membership::Role;
 // Link round trips to a directory and back.
 constexpr double kToDirectory = 4;
 constexpr Duration kLeastLookup = 3s;
-constexpr Duration kRetryGap = 1s;
-// A standby that starts with its first host must not get in ahead of it.
-constexpr Duration kStandbyWaits = 10s;
+// For a starting instance to publish, and to knock. A standby must not get in ahead of it.
+constexpr Duration kTimeToStart = 10s;
 // For an instance that serves, on which visitors depend, and for one that does not.
 constexpr Duration kCloseWatch = 3s;
 constexpr Duration kLooseWatch = 60s;
@@ -32,8 +31,6 @@ constexpr Duration kLongestConfirmation = 4s + kLease;
 constexpr Duration kStoreGap = 100ms;
 // They span a minute. A host that is cut off for longer notices that, and looks for itself.
 constexpr int kKnocksAtOriginal = 6;
-// Time for an instance that has announced itself to publish, and to knock again.
-constexpr Duration kStrangerReturns = 10s;
 constexpr std::size_t kMostKeys = 8;
 
 // It was too busy to answer. One that shares a public service loses nothing by that.
@@ -138,7 +135,7 @@ void Siblings::review() {
   if (is_renewing) wake = std::min(wake, now() + kLease / 12);
   if (!online()) {
     if (started_ && (membership_.wants_lookup() || !siblings.empty()))
-      wake = std::min(wake, now() + kRetryGap);
+      wake = std::min(wake, now() + kSiblingRetry);
   } else if (const auto next = watcher_ ? std::nullopt : next_watch(); next) {
     if (next->first > now()) {
       wake = std::min(wake, next->first);
@@ -252,13 +249,13 @@ void Siblings::end_lookup(bool learned) {
   lookup_timer_.stop();
   const bool alone = membership_.siblings().empty();
   const bool too_soon =
-      alone && !membership_.self().priority.preferred && now() < *started_ + kStandbyWaits;
+      alone && !membership_.self().priority.preferred && now() < *started_ + kTimeToStart;
   // One of the others may have revoked a client, and then fallen silent.
   const bool too_blind = !alone && !learned && membership_.is_private();
-  if (too_soon || too_blind) return lookup_timer_.start(kRetryGap, [this] { review(); });
+  if (too_soon || too_blind) return lookup_timer_.start(kSiblingRetry, [this] { review(); });
   membership_.note_looked(lookup_edition_, learned);
   if (looked_ != lookup_began_ && is_lookup_needed())
-    lookup_timer_.start(kRetryGap, [this] { review(); });
+    lookup_timer_.start(kSiblingRetry, [this] { review(); });
   review_soon();
 }
 
@@ -279,7 +276,7 @@ void Siblings::check(const InstanceId& id, Kind kind) {
     if (key == nullptr || !membership_.siblings().contains(id)) {
       contact.turn.reset();
       contact.checked = now();
-      if (!review_.running()) review_.start(kRetryGap, [this] { review(); });
+      if (!review_.running()) review_.start(kSiblingRetry, [this] { review(); });
       return;
     }
     contact.check =
@@ -354,7 +351,7 @@ std::optional<std::pair<Time, InstanceId>> Siblings::next_watch() const {
     if (membership_.role() == Role::kStandingBy && &sibling != leader) continue;
     Duration gap = kLooseWatch;
     if (sibling.liveness == Liveness::kSilent) {
-      gap = doubled(kRetryGap, contact.silences / 2, kLongestSilentGap);
+      gap = doubled(kSiblingRetry, contact.silences / 2, kLongestSilentGap);
     } else if (&sibling == leader || may_lack_news(membership_, sibling) ||
                sibling.priority.fitness == wire::Fitness::kLeaving) {
       gap = kCloseWatch;
@@ -396,7 +393,7 @@ void Siblings::seek_original() {
     original_.knocker->on_answer = [this](const wire::KnockAnswer&) { original_.knocker.reset(); };
     original_.knocker->on_miss = [this](Knocker::Miss) { original_.knocker.reset(); };
   });
-  original_.pause.start(doubled(kRetryGap, ++original_.knocks, kLongestSilentGap),
+  original_.pause.start(doubled(kSiblingRetry, ++original_.knocks, kLongestSilentGap),
                         [this] { pace_.line_up(original_.watcher); });
 }
 
@@ -414,7 +411,7 @@ void Siblings::note_heard(const InstanceId& id) {
     contacts_[id].heard = now();
     return;
   }
-  stranger_.start(kStrangerReturns, [this, id] {
+  stranger_.start(kTimeToStart, [this, id] {
     if (!membership_.siblings().contains(id)) membership_.note_stranger();
     review();
   });
@@ -467,7 +464,8 @@ void Siblings::seek_confirmations() {
     for (const InstanceId& id : awaited_by(waiter).instances) {
       const bool silent = membership_.siblings().at(id).liveness == Liveness::kSilent;
       const Contact& contact = contacts_.at(id);
-      if (!contact.turn && contact.checked + (contact.unanswered ? kRetryGap : kStoreGap) <= now())
+      if (!contact.turn &&
+          contact.checked + (contact.unanswered ? kSiblingRetry : kStoreGap) <= now())
         check(id, silent ? Kind::kOnce : Kind::kUrgent);
     }
   }

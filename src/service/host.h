@@ -164,6 +164,7 @@ class Host {
   void apply(Entry& entry, const Identity& identity);
   Entry& entry(const std::string& name);
   Json report(Json (Service::*of_each)()) const;
+  void note_old_key(const ServiceConfig& config);
   bool has_lost_guards() const;
   void take_pulse();
   void remind();

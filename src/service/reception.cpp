@@ -11,10 +11,6 @@ using Reason = wire::Refusal::Reason;
 constexpr int kJoinAttempts = 3;
 // Longer than a client goes on hedging one visit.
 constexpr Duration kRememberPlace = 8s;
-// A visit may begin just before its descriptor expires, by a network time that lags a little.
-constexpr auto kLateHello = 90s;
-// A service is overloaded while visitors are told busy at least this often.
-constexpr Duration kBusyGap = 2s;
 constexpr auto kBusyPause = 1s;
 // On a thin line, the last few resumes can take this long to get through their points.
 constexpr Duration kResumeGap = 10s;
@@ -77,7 +73,7 @@ void Reception::consider_knock(Visit& visit) {
   PointKey& point = *introduction.point;
   std::optional<Bytes> answer;
   if (!point.leeway) {
-    point.replays.forget_before(origin_.roster().oldest_unexpired(kLateHello));
+    point.replays.forget_before(origin_.roster().oldest_unexpired(Leeway::kLeast));
     answer = answer_knock(point, introduction.sealed);
   }
   introduction.answer(answer ? wire::Verdict::kAccepted : wire::Verdict::kGone);
@@ -92,7 +88,7 @@ void Reception::consider(Visit& visit) {
   bool repeated = false;
   const wire::Verdict verdict = judge(visit, repeated);
   visit.introduction.answer(verdict);
-  if (verdict != wire::Verdict::kAccepted || repeated || places_.contains(visit.place())) {
+  if (verdict != wire::Verdict::kAccepted || repeated || is_taken(visit.place())) {
     visits_.remove(visit);
     return;
   }
@@ -127,7 +123,7 @@ void Reception::review_held() {
   if (now == Duty::kStandBy) refuse_held(Time::max());
   if (now != Duty::kServe) return;
   for (const auto& [came, visit] : std::exchange(held_, {})) {
-    if (places_.contains(visit->place())) {
+    if (is_taken(visit->place())) {
       visits_.remove(*visit);
     } else if (const auto reason = objection(*visit->handshake)) {
       refuse(*visit, *reason);
@@ -159,7 +155,7 @@ void Reception::admit(Visit& visit) {
   if (!greeting) return refuse(visit, Reason::kUnknownSession);
   greeting->keeper = visit.introduction.point->keeper;
 
-  places_.insert(visit.place());
+  joining_.insert(visit.place());
   origin_.workers().compute(
       [handshake = visit.handshake, greeting] { return handshake->accept(*greeting); },
       lifetime_.guard(
@@ -182,7 +178,7 @@ wire::Verdict Reception::judge(const Visit& visit, bool& repeated) {
     // The floor never falls, so a clock that has jumped must not raise it.
     replays.forget_before(wire::minute_of(origin_.roster()->time() - leeway->behind));
   } else {
-    replays.forget_before(origin_.roster().oldest_unexpired(kLateHello));
+    replays.forget_before(origin_.roster().oldest_unexpired(Leeway::kLeast));
   }
   const auto finding = replays.remember(visit.handshake->fingerprint(), hello.period);
   repeated = finding == ReplayMemory::Finding::kSeen;
@@ -243,7 +239,7 @@ void Reception::join(Visit& visit, HostHandshake::Accepted accepted) {
     send_refusal(visit, why_unjoined(visit));
   };
   visit.dial->on_failed = [this, &visit] {
-    places_.erase(visit.place());
+    joining_.erase(visit.place());
     if (!visit.dial->in_doubt() && !visit.handshake->hello().claim) {
       sessions_.withdraw(visit.established->greeting.ticket.id);
     }
@@ -263,8 +259,8 @@ void Reception::arrive(Visit& visit, std::unique_ptr<Circuit> circuit, ByteSpan 
   if (!answer || !answer->accepted) return;
 
   ++counts_.joined;
-  joined_.emplace_back(origin_.loop().now() + kRememberPlace, visit.place());
-  if (!forget_.running()) forget_places();
+  joining_.erase(visit.place());
+  joined_.put(visit.place(), {}, kRememberPlace);
   const auto finished = visits_.remove(visit);
   if (const auto& resume = finished->handshake->hello().resume) {
     HostTunnel* tunnel = sessions_.find(resume->id);
@@ -285,10 +281,11 @@ void Reception::note_busy(std::size_t visitors, bool lately) {
   if (visitors > 0) last_busy_ = origin_.loop().now();
 }
 
-// The rate alone would take over a minute to fade after a flood.
+// While visitors keep being told busy. The rate alone would take over a minute to fade.
 bool Reception::overloaded() const {
   const Time now = origin_.loop().now();
-  return now < last_busy_ + kBusyGap && busy_rate_.per_second(now) * in_seconds(kBusyGap) >= 1;
+  return now < last_busy_ + Desk::kPressedFor &&
+         busy_rate_.per_second(now) * in_seconds(Desk::kPressedFor) >= 1;
 }
 
 void Reception::refuse(Visit& visit, Reason reason) {
@@ -308,12 +305,8 @@ void Reception::send_refusal(Visit& visit, Reason reason) {
   visit.introduction.refuse(visit.handshake->refuse(refusal));
 }
 
-void Reception::forget_places() {
-  while (!joined_.empty() && joined_.front().first <= origin_.loop().now()) {
-    places_.erase(joined_.front().second);
-    joined_.pop_front();
-  }
-  if (!joined_.empty()) forget_.start(1s, [this] { forget_places(); });
+bool Reception::is_taken(const Place& place) const {
+  return joining_.contains(place) || joined_.find(place) != nullptr;
 }
 
 }  // namespace lh

@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "base/expiring.h"
 #include "base/owned.h"
 #include "base/rate.h"
 #include "circuit/dial.h"
@@ -22,7 +23,7 @@ class Reception final : public Receiver {
         sessions_(sessions),
         claims_(origin.loop()),
         held_limit_(origin.loop()),
-        forget_(origin.loop()) {}
+        joined_(origin.loop(), SIZE_MAX) {}
 
   void receive(Introduction introduction) override;
   void read_ahead(const Introduction& introduction,
@@ -49,7 +50,7 @@ class Reception final : public Receiver {
   };
 
   // Whether a greeting may be on its way for a session that has not begun.
-  bool joining() const { return places_.size() > joined_.size(); }
+  bool joining() const { return !joining_.empty(); }
 
   struct Counts {
     std::uint64_t joined = 0;
@@ -98,7 +99,7 @@ class Reception final : public Receiver {
   wire::Refusal::Reason why_unjoined(const Visit& visit) const;
   void refuse(Visit& visit, wire::Refusal::Reason reason);
   void send_refusal(Visit& visit, wire::Refusal::Reason reason);
-  void forget_places();
+  bool is_taken(const Place& place) const;
 
   Origin& origin_;
   ServiceKey service_;
@@ -113,10 +114,8 @@ class Reception final : public Receiver {
   // Each with when it reached its point.
   std::list<std::pair<Time, Visit*>> held_;
   Timer held_limit_;
-  // Those that are being joined, and those joined lately with when each may be forgotten.
-  HashSet<Place> places_;
-  std::list<std::pair<Time, Place>> joined_;
-  Timer forget_;
+  HashSet<Place> joining_;
+  Expiring<Place, std::monostate> joined_;
   Counts counts_;
   Rate busy_rate_{10s};
   Time last_busy_ = Time::min();

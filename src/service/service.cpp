@@ -10,8 +10,6 @@ namespace {
 
 using Role = Membership::Role;
 
-// Longer than it takes to replace a guard.
-constexpr Duration kLongAbsence = 10s;
 // For another instance to look, and to say that it serves.
 constexpr Duration kLongestHandOver = 5s;
 // A descriptor that has failed gets this long, before the other instances are asked to publish it.
@@ -19,22 +17,12 @@ constexpr Duration kStuckAfter = 5s;
 constexpr Duration kBacklogPoll = 10ms;
 // It yields this long before its signing keys run out.
 constexpr auto kKeysMargin = 30s;
-constexpr std::string_view kSuperseded =
-    "its signing keys have been superseded, so it serves nobody; give it the newest, or if these "
-    "are, run 'lanternhouse service sign --supersede' again";
-constexpr std::string_view kRetirementSuperseded =
-    "its retirement is outranked by what another host publishes; unless that is a later notice of "
-    "yours, run 'lanternhouse service retire' again";
 
 // Whether anyone who could read the descriptor no longer may.
 bool shuts_out(const Readers& before, const Readers& now) {
   return now && (!before || std::ranges::any_of(*before, [&](const DhPublic& key) {
            return std::ranges::count(*now, key) == 0;
          }));
-}
-
-std::string left_out() {
-  return fmt::format("{} other hosts have its key, and a descriptor lists no more", kMostInstances);
 }
 
 std::size_t most_points(const Readers& readers) {
@@ -54,7 +42,7 @@ WallTime network_time(Origin& origin) {
 }
 
 Service::Service(HostCommons& commons, const Identity& identity, const ServiceConfig& config,
-                 std::shared_ptr<ClientRecord> clients)
+                 std::shared_ptr<SharedRecord> clients)
     : commons_(commons),
       origin_(commons.origin),
       identity_(identity),
@@ -129,7 +117,8 @@ bool Service::has_descriptor() const {
 // Its visitors would take it for one whose keys have run out, if no later period listed it. One
 // that was replaced does not know who may read the descriptor now.
 bool Service::drains_alone() const {
-  return stopping_ && !shut_ && sessions_.has_streams() && membership_.is_last() && !loops().lent;
+  return is_stopping() && !shut_ && sessions_.has_streams() && membership_.is_last() &&
+         !loops().lent;
 }
 
 Publisher::Options Service::publishing() {
@@ -236,19 +225,14 @@ bool Service::is_caught_up() {
   return false;
 }
 
-// Another host may take over during a short absence, so this one must notice each.
-void Service::stay_alert() {
-  if (membership_.siblings().empty() || shut_) return;
-  origin_.stay_alert(colour_of(key()));
-  alert_.start(5min, [this] { stay_alert(); });
-}
-
 void Service::follow_membership() {
   if (siblings_.superseded() && !shut_) {
     shut();
     on_superseded();
   }
-  if (!alert_.running()) stay_alert();
+  // Another host may take over during a short absence, so this one must notice each. Its checks of
+  // that host renew this.
+  if (!membership_.siblings().empty() && !shut_) origin_.stay_alert(colour_of(key()));
   if (!has_met_other_host_) has_met_other_host_ = is_alive_elsewhere(key(), membership_, commons_);
   follow_role();
   reception_.review_held();
@@ -269,7 +253,7 @@ bool Service::is_replaced() const {
 void Service::follow_role() {
   if (shut_) return update_descriptor();
   const Role role = membership_.role();
-  if (role != Role::kLooking && role != role_ && !stopping_) {
+  if (role != Role::kLooking && role != role_ && !is_stopping()) {
     const Role before = std::exchange(role_, role);
     if (before != Role::kLooking) {
       close_seat_points();
@@ -369,7 +353,7 @@ void Service::follow_points() {
 // A host that returns has many services that are offline until they have a point, so of those that
 // know of no other instance only the first few look. The rest ask one seat.
 void Service::note_return(Duration absence) {
-  const bool was_long = absence >= kLongAbsence;
+  const bool was_long = absence >= PointSet::kLongAbsence;
   if (was_long && !audit_.running()) audit_later();
   if (!membership_.siblings().empty() ||
       (was_long && upkeep_.prompt_returns.try_spend(origin_.loop().now()))) {
@@ -412,8 +396,7 @@ void Service::publish(std::function<void(std::optional<Acknowledgement>)> done) 
 }
 
 void Service::drain() {
-  stopping_ = true;
-  leave_by_ = std::min(leave_by_, origin_.loop().now() + kLongestHandOver);
+  if (!leave_by_) leave_by_ = origin_.loop().now() + kLongestHandOver;
   membership_.set_fitness(wire::Fitness::kLeaving);
   reception_.stop();
   points_.set_frozen(true);
@@ -423,7 +406,7 @@ void Service::drain() {
 }
 
 bool Service::handed_over() const {
-  return shut_ || membership_.handed_over() || origin_.loop().now() >= leave_by_;
+  return shut_ || membership_.handed_over() || (leave_by_ && origin_.loop().now() >= *leave_by_);
 }
 
 std::optional<std::string> Service::why_not_publishing() const {
@@ -456,50 +439,6 @@ void Service::check_reachable() {
   if (announced_ || trouble()) return;
   announced_ = true;
   on_reachable();
-}
-
-std::optional<std::string> Service::trouble() const {
-  if (stopping_) return "it is stopping";
-  if (origin_.is_asleep()) return origin_.trouble();
-  if (siblings_.superseded())
-    return std::string(retirement() ? kRetirementSuperseded : kSuperseded);
-  if (retirement()) {
-    const Publisher::Status published = publisher_.status();
-    if (published.findable) return std::nullopt;
-    return "its retirement is not published: " + origin_.trouble().value_or(published.trouble);
-  }
-  if (standing_by()) return "another host with the same key is serving it, so this one stands by";
-  if (points_.working(points_.listed()) == 0) {
-    return origin_.trouble().value_or("it has no working introduction point");
-  }
-  if (!serving() && !identity_.can_sign_at(network_time()))
-    return "there is no signing key for this period";
-  if (!serving()) return "it is checking that no other host serves it";
-  if (siblings_.is_lease_refused()) {
-    return "it passes no byte, since another of its hosts is silent and too few directories answer "
-           "to tell whom that has revoked";
-  }
-  if (find_instance(membership_.contents(), instance()) == nullptr) return left_out();
-  // While a new revision is on its way, the last one serves if it names a point that still works.
-  const Publisher::Status published = publisher_.status();
-  const bool has_last =
-      published.revision > 0 || (published.under_way && found_in_ == published.period);
-  if (published.findable || (has_last && points_.working(found_) > 0)) {
-    return std::nullopt;
-  }
-  return "its descriptor is not published" +
-         (published.trouble.empty() ? "" : ": " + published.trouble);
-}
-
-bool Service::settled() const {
-  if (held_back_) return retirement() ? network_.online() : points_.working(points_.listed()) > 0;
-  const auto why = trouble();
-  return !why || (standing_by() && membership_.introduced()) || why == left_out();
-}
-
-std::optional<std::string> Service::warning() const {
-  const SigningKeys* keys = identity_.signing_keys();
-  return keys != nullptr ? keys->warning(network_time()) : std::nullopt;
 }
 
 }  // namespace lh

@@ -80,7 +80,7 @@ struct RevocationReach {
 class Service {
  public:
   Service(HostCommons& commons, const Identity& identity, const ServiceConfig& config,
-          std::shared_ptr<ClientRecord> clients);
+          std::shared_ptr<SharedRecord> clients);
   Service(const Service&) = delete;
   Service& operator=(const Service&) = delete;
   ~Service() { loops().remove_instance(instance()); }
@@ -105,7 +105,7 @@ class Service {
   bool serving() const { return membership_.role() == Membership::Role::kServing && !shut_; }
   // It leaves the address to another host with the same key.
   bool standing_by() const {
-    return membership_.role() == Membership::Role::kStandingBy && !stopping_ && !shut_;
+    return membership_.role() == Membership::Role::kStandingBy && !is_stopping() && !shut_;
   }
   // A visit would reach it now. Every report of that comes from here.
   bool reachable() const { return !trouble() && !retirement(); }
@@ -134,7 +134,7 @@ class Service {
   // Leaves for good: it tells the other instances, takes no new streams, and keeps its points so
   // that those it has can resume.
   void drain();
-  bool is_stopping() const { return stopping_; }
+  bool is_stopping() const { return leave_by_.has_value(); }
   // After `drain`: another instance serves, or none will, or it has waited long enough.
   bool handed_over() const;
   void abort() { sessions_.abort(); }
@@ -167,7 +167,6 @@ class Service {
   bool retires_for_it(const wire::Descriptor& shown) const;
   bool merge(const wire::Descriptor& shown);
   Reception::Duty duty();
-  void stay_alert();
   bool is_list_fresh();
   bool is_caught_up();
   void follow_membership();
@@ -228,16 +227,15 @@ class Service {
   Membership::Role role_ = Membership::Role::kLooking;
   bool announced_ = false;
   bool has_met_other_host_ = false;
-  bool stopping_ = false;
   bool held_back_ = false;
   // It is retired or superseded, and so has no points or sessions.
   bool shut_ = false;
-  Time leave_by_ = Time::max();
+  // Set by `drain`.
+  std::optional<Time> leave_by_;
   // Since when none of its points has worked.
   std::optional<Time> cut_off_;
   Timer health_{origin_.loop()};
   Timer audit_{origin_.loop()};
-  Timer alert_{origin_.loop()};
   Timer stuck_{origin_.loop()};
   Timer catching_up_{origin_.loop()};
 };

@@ -65,7 +65,7 @@ void Service::resume() {
     publications.push_back(one);
     if (!newest || entry->version > newest->version) newest = entry;
   }
-  if (!newest || stopping_) return start_afresh();
+  if (!newest || is_stopping()) return start_afresh();
   resumption_.reset();
   loops().remove_instance(instance());
   membership_.resume(*newest);
@@ -85,7 +85,7 @@ void Service::start_afresh() {
 }
 
 void Service::save() {
-  if (!saved_as_ || resumption_ || stopping_ || loops().lent) return;
+  if (!saved_as_ || resumption_ || is_stopping() || loops().lent) return;
   if (shut_ || !membership_.siblings().empty()) return commons_.saved.erase(*saved_as_);
   // Its points and seats would see which release it has.
   if (!origin_.roster().has_started(Capability::kSteady)) return;

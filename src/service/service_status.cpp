@@ -2,11 +2,23 @@
 #include <fmt/format.h>
 
 #include "base/json_object.h"
+#include "directory/instances.h"
 #include "service/service.h"
 #include "wire/codec.h"
 
 namespace lh {
 namespace {
+
+constexpr std::string_view kSuperseded =
+    "its signing keys have been superseded, so it serves nobody; give it the newest, or if these "
+    "are, run 'lanternhouse service sign --supersede' again";
+constexpr std::string_view kRetirementSuperseded =
+    "its retirement is outranked by what another host publishes; unless that is a later notice of "
+    "yours, run 'lanternhouse service retire' again";
+
+std::string left_out() {
+  return fmt::format("{} other hosts have its key, and a descriptor lists no more", kMostInstances);
+}
 
 std::string in_hex(const InstanceId& id) { return to_hex(wire::encode(id)); }
 
@@ -144,6 +156,50 @@ Json Service::status() {
     status["moved_to"] = format_address(*retirement()->moved_to);
   status.update(health());
   return status;
+}
+
+std::optional<std::string> Service::trouble() const {
+  if (is_stopping()) return "it is stopping";
+  if (origin_.is_asleep()) return origin_.trouble();
+  if (siblings_.superseded())
+    return std::string(retirement() ? kRetirementSuperseded : kSuperseded);
+  if (retirement()) {
+    const Publisher::Status published = publisher_.status();
+    if (published.findable) return std::nullopt;
+    return "its retirement is not published: " + origin_.trouble().value_or(published.trouble);
+  }
+  if (standing_by()) return "another host with the same key is serving it, so this one stands by";
+  if (points_.working(points_.listed()) == 0) {
+    return origin_.trouble().value_or("it has no working introduction point");
+  }
+  if (!serving() && !identity_.can_sign_at(network_time()))
+    return "there is no signing key for this period";
+  if (!serving()) return "it is checking that no other host serves it";
+  if (siblings_.is_lease_refused()) {
+    return "it passes no byte, since another of its hosts is silent and too few directories answer "
+           "to tell whom that has revoked";
+  }
+  if (find_instance(membership_.contents(), instance()) == nullptr) return left_out();
+  // While a new revision is on its way, the last one serves if it names a point that still works.
+  const Publisher::Status published = publisher_.status();
+  const bool has_last =
+      published.revision > 0 || (published.under_way && found_in_ == published.period);
+  if (published.findable || (has_last && points_.working(found_) > 0)) {
+    return std::nullopt;
+  }
+  return "its descriptor is not published" +
+         (published.trouble.empty() ? "" : ": " + published.trouble);
+}
+
+bool Service::settled() const {
+  if (held_back_) return retirement() ? network_.online() : points_.working(points_.listed()) > 0;
+  const auto why = trouble();
+  return !why || (standing_by() && membership_.introduced()) || why == left_out();
+}
+
+std::optional<std::string> Service::warning() const {
+  const SigningKeys* keys = identity_.signing_keys();
+  return keys != nullptr ? keys->warning(network_time()) : std::nullopt;
 }
 
 }  // namespace lh

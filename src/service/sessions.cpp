@@ -62,9 +62,12 @@ void Sessions::set_ports(const Ports& ports, std::string_view address) {
     offer.health =
         std::make_shared<PortHealth>(loop_, commons_.servers, port, offer.backend, probe);
     offer.health->could_yield = [this] { return could_yield(); };
-    offer.health->on_change = [this] { review_health(); };
+    offer.health->on_change = [this] {
+      review_ailment();
+      on_health();
+    };
   }
-  health_review_.start(0s, [this] { review_health(); });
+  review_ailment();
 }
 
 bool Sessions::is_health_known() const {
@@ -98,15 +101,13 @@ void Sessions::take_word(const std::vector<std::string>& passed) {
 }
 
 // One that is unwell stays so until its new backends have been looked at.
-void Sessions::review_health() {
+void Sessions::review_ailment() {
   std::optional<std::string> now;
   for (const auto& [port, offer] : offers_) {
     const auto ailment = offer.health ? offer.health->ailment() : std::nullopt;
     if (ailment && !now) now = fmt::format("the backend of port {} {}", port, *ailment);
   }
-  const bool known = is_health_known();
-  const bool changed = (now || known) && std::exchange(ailment_, now) != now;
-  if (std::exchange(health_known_, known) != known || changed) on_health();
+  if (now || is_health_known()) ailment_ = now;
 }
 
 void Sessions::set_clients(const Readers& clients) {

@@ -121,7 +121,8 @@ class Sessions {
   std::function<bool()> could_yield = [] { return false; };
   // The last session has ended. The handler must not destroy this.
   Callback<> on_empty;
-  // `ailment` or `is_health_known` has changed. The handler must not change the ports.
+  // `ailment` or `is_health_known` may have changed, but not by `set_ports`, which the handler must
+  // not call.
   Callback<> on_health;
 
  private:
@@ -158,7 +159,7 @@ class Sessions {
     bool closing = false;
   };
 
-  void review_health();
+  void review_ailment();
   HostTunnel* begin(const Promise& promise);
   void reserve(const wire::SessionId& reservation, std::uint16_t port);
   OpenFiles::Lease take_room(Offer& offer, bool awaited, bool is_first);
@@ -180,8 +181,6 @@ class Sessions {
   StreamRoom::Part room_;
   std::map<std::uint16_t, Offer> offers_;
   std::optional<std::string> ailment_;
-  bool health_known_ = false;
-  Timer health_review_{loop_};
   Readers clients_;
   Expiring<wire::SessionId, Promise> promises_;
   HashMap<wire::SessionId, Entry> sessions_;

@@ -111,33 +111,35 @@ std::optional<Claims::Entry> Claims::enter(const wire::Claim& claim, const wire:
 }
 
 EarlyKeys::EarlyKeys(Scheduler& scheduler, Random& random, const Secret& signer_seed)
-    : scheduler_(scheduler),
-      random_(random),
-      signer_(signer_seed),
-      replace_(scheduler),
-      erase_(scheduler) {
+    : scheduler_(scheduler), random_(random), signer_(signer_seed), timer_(scheduler) {
   replace();
 }
 
 void EarlyKeys::replace() {
-  const Time next =
-      scheduler_.now() + random_.between(kShortestTerm, wire::kEarlyKeyLife - kOverlap);
-  former_ = std::exchange(present_, Key{DhKey::generate(), next + kOverlap});
-  if (former_ && ever_offered_) erase_.start_at(former_->ends, [this] { former_.reset(); });
-  replace_at(next);
+  const Duration term = random_.between(kShortestTerm, wire::kEarlyKeyLife - kOverlap);
+  if (ever_offered_) former_ = std::move(present_);
+  present_ = Key{DhKey::generate(), scheduler_.now() + term + kOverlap};
+  plan();
 }
 
-void EarlyKeys::replace_at(Time next) {
+// The former key ends long before the present one is replaced.
+void EarlyKeys::plan() {
+  if (former_) {
+    return timer_.start_at(former_->ends, [this] {
+      former_.reset();
+      plan();
+    });
+  }
   const Task task = [this] {
     replace();
     on_replaced();
   };
-  if (ever_offered_) return replace_.start_at(next, task);
-  replace_.start_deferrable(next - scheduler_.now(), task);
+  const Duration left = present_->ends - kOverlap - scheduler_.now();
+  ever_offered_ ? timer_.start(left, task) : timer_.start_deferrable(left, task);
 }
 
 wire::EarlyKey EarlyKeys::offer(const wire::EarlyStamp& stamp) {
-  if (!std::exchange(ever_offered_, true)) replace_at(replace_.deadline());
+  if (!std::exchange(ever_offered_, true)) plan();
   wire::EarlyKey offer{signer_.public_key(), present_->secret.public_key(), stamp, keeper_};
   offer.signature = signer_.sign(kKeyLabel, signed_part(offer));
   return offer;

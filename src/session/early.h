@@ -106,7 +106,7 @@ class EarlyKeys {
     Time ends;
   };
   void replace();
-  void replace_at(Time next);
+  void plan();
 
   Scheduler& scheduler_;
   Random& random_;
@@ -116,8 +116,7 @@ class EarlyKeys {
   std::optional<Key> former_;
   // Until then nobody can know a key, and replacing it need not wake an idle host.
   bool ever_offered_ = false;
-  Timer replace_;
-  Timer erase_;
+  Timer timer_;
 };
 
 }  // namespace lh

@@ -334,12 +334,12 @@ TEST_F(MembershipTest, AClientIsMissingOnlyIfThereIsAnotherHost) {
   with_client.clients = {DhPublic{{1}}};
   Membership& own = start(with_client);
   reload(own, kPlain);
-  EXPECT_TRUE(own.record().missing().empty());
+  EXPECT_TRUE(record_of(own).missing().empty());
   own.record().note_host(own.self().id.host);
   start(kStandby);
   reload(own, with_client);
   reload(own, kPlain);
-  EXPECT_EQ(own.record().missing().size(), 1U);
+  EXPECT_EQ(record_of(own).missing().size(), 1U);
 }
 
 TEST_F(MembershipTest, AHostThatIsOpenToAllConfirmsNoRevocation) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "acl/client_record.h"
 #include "replica/membership.h"
 
 // What a Host and its AclStore do for a Membership, with no disk.
@@ -12,14 +13,18 @@ inline std::shared_ptr<ClientRecord> record_for(const ServiceConfig& config) {
   return record;
 }
 
+inline ClientRecord& record_of(Membership& host) {
+  return dynamic_cast<ClientRecord&>(host.record());
+}
+
 inline void reload(Membership& host, const ServiceConfig& config) {
-  host.record().follow(config.clients.value_or(ClientKeys()), {});
+  record_of(host).follow(config.clients.value_or(ClientKeys()), {});
   host.configure(config);
 }
 
 inline void revoke(Membership& host, const DhPublic& client, WallTime now) {
   Random random(host.self().id.start + host.edition());
-  host.record().revoke({"name", client}, now, random);
+  record_of(host).revoke({"name", client}, now, random);
   host.follow_record();
 }
 

@@ -45,7 +45,7 @@ TEST_F(RevocationLimits, AHostThatIsNeverHeardOfIsNotWaitedFor) {
 TEST_F(RevocationLimits, ARestartBringsBackAForgottenHostOnlyIfThatIsHeard) {
   const auto next_run_knows_it = [this] {
     const auto record = record_for(config);
-    record->restore(parse_decisions(stored_form(own.record().decisions())).value(), {});
+    record->restore(parse_decisions(stored_form(record_of(own).decisions())).value(), {});
     Membership next({own.self().id.host, 2}, config, record);
     next.merge(own.contents());
     return !record->hosts().empty();

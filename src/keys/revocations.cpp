@@ -1,4 +1,4 @@
-#include "acl/revocations.h"
+#include "keys/revocations.h"
 
 #include <fmt/core.h>
 
