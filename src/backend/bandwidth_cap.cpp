@@ -125,7 +125,11 @@ BandwidthCap::BandwidthCap(Scheduler& scheduler, std::uint64_t rate, LoopCommons
       rate_(rate),
       sending_(commons.sending_paid_until),
       receiving_(commons.receiving_paid_until),
-      sent_(std::move(sent)) {}
+      sent_(std::move(sent)),
+      overhead_(commons.overhead) {
+  const std::scoped_lock lock(overhead_.mutex);
+  if (!overhead_.looked) overhead_.looked = scheduler.now();
+}
 
 std::shared_ptr<BandwidthCap::Turns> BandwidthCap::make_turns() {
   return std::make_shared<Turns>(*this);
@@ -161,18 +165,22 @@ Time BandwidthCap::pay(Clock& clock, std::uint64_t bytes, Time since) const {
   return after;
 }
 
-// Framing, acknowledgements, refusals and upkeep. Nothing here can hold those back, so they are
-// charged half of the cap at most. Or a crowd that is only refused would keep everybody out.
+// Framing, acknowledgements, refusals and upkeep. Nothing here can hold those back, so all loops'
+// together are charged half of the cap at most. Or a crowd that is only refused would keep
+// everybody out.
 void BandwidthCap::pay_overhead() {
-  const Time since = std::exchange(looked_, scheduler_.now());
-  const std::uint64_t sent = sent_();
-  if (sent <= paid_) return;
-  const double share = in_seconds(looked_ - since) / 2;
-  const auto due =
-      std::min(sent - paid_, static_cast<std::uint64_t>(share * static_cast<double>(rate_)));
+  const std::uint64_t before = std::exchange(paid_, std::max(paid_, sent_()));
+  const std::scoped_lock lock(overhead_.mutex);
+  const Time since = overhead_.looked.value_or(scheduler_.now());
+  const Time now = std::max(since, scheduler_.now());
+  overhead_.looked = now;
+  const std::uint64_t unpaid = overhead_.unpaid + paid_ - before;
+  if (unpaid == 0) return;
+  const double share = in_seconds(now - since) / 2;
+  const auto due = std::min(unpaid, static_cast<std::uint64_t>(share * static_cast<double>(rate_)));
   pay(sending_, due, since);
   // Up to a second's worth waits for the next look.
-  paid_ = std::max(paid_ + due, sent - std::min(sent, rate_));
+  overhead_.unpaid = std::min(unpaid - due, rate_);
 }
 
 std::size_t BandwidthCap::size_of_turn(const Clock& clock) {

@@ -43,10 +43,9 @@ class BandwidthCap {
   Clock& sending_;
   Clock& receiving_;
   const std::function<std::uint64_t()> sent_;
-  // How much of what its links have sent, or are about to, has been paid for, and when that was
-  // last looked at.
+  LoopCommons::Overhead& overhead_;
+  // How much of what its links have sent, or are about to, has been paid for or put in `overhead_`.
   std::uint64_t paid_ = 0;
-  Time looked_ = scheduler_.now();
 };
 
 }  // namespace lh

@@ -59,6 +59,12 @@ class LoopCommons {
   // See BandwidthCap.
   std::atomic<Time> sending_paid_until = Time::min();
   std::atomic<Time> receiving_paid_until = Time::min();
+  struct Overhead {
+    std::mutex mutex;
+    std::uint64_t unpaid = 0;
+    // By any loop.
+    std::optional<Time> looked;
+  } overhead;
 
   // Another process has the state folder, for now or for good.
   std::atomic<bool> lent = false;

@@ -88,6 +88,17 @@ TEST_F(CappedSession, WhatWasSentSlowlyWhileNobodyLookedIsNoDebt) {
   EXPECT_TRUE(cap.has_room());
 }
 
+TEST_F(CappedSession, TheOverheadOfAllLoopsTogetherTakesHalfOfTheCapAtMost) {
+  std::list<BandwidthCap> loops;
+  while (loops.size() < 4) loops.emplace_back(world.clock, kRate, commons, [this] { return sent; });
+  // First an idle spell's upkeep, and then refusals.
+  for (const Duration gap : {60s, 1s, 1s, 1s, 1s}) {
+    world.clock.advance(gap);
+    sent += 6 * kRate;
+    for (BandwidthCap& loop : loops) EXPECT_TRUE(loop.has_room());
+  }
+}
+
 TEST_F(CappedSession, ACrowdIsCountedAsItComesAndByEveryLoop) {
   BandwidthCap other_loop(world.clock, kRate, commons, [] { return 0; });
   int admitted = 0;
