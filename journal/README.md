@@ -179,4 +179,5 @@ and what went wrong. Today's figures are under `docs/`.
 | [sockets-against-documentation](sockets-against-documentation.md) | Our uses of sock_diag, TCP and `SCM_RIGHTS`, beside the manual pages |
 | [cost-of-fixes](cost-of-fixes.md) | What the fixes of 0.3.0 cost a visit |
 | [cost-of-0.4.1](cost-of-0.4.1.md) | What those of 0.4.1 cost, through each interface |
+| [audit-0.5.0](audit-0.5.0.md) | What became of each loss and wrong answer of 0.4.1, and the lines that their cures took |
 | [outcomes-of-0.4.1](outcomes-of-0.4.1.md) | What became of each fault that 0.4.0 admitted |

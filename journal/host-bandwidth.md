@@ -50,3 +50,8 @@ Not tried: dividing the cap among the loops, which would give a private service 
 - Received bytes count only as they reach the backend, so an upload's first window arrives at the line's speed.
 - 16 slow sessions cost an attacker little more than the cap itself, and keep others `busy`. No work is asked of a session that is already in.
 - All services share the cap, whatever their colours, as they share the line. It is now far cheaper to fill, and so to link two of them. The threat model says so.
+
+### Several loops
+
+A model tester found that `--shared --loops 4 --bandwidth 100kB/s` told 160 of 163 visitors `busy`, at 4 visits of 1 kB a second. Each loop charged its overhead up to half of the cap, so three that only refused kept the clock ahead for good.
+The loops now have one account of overhead between them. The same script then served all 147, and sent 32 kB/s: one run, on a busy machine. `CappedSession.TheOverheadOfAllLoopsTogetherTakesHalfOfTheCapAtMost` failed before.

@@ -48,7 +48,7 @@ The third row failed because an echo behind a burst is often late by itself. See
 - The price: a flood of under 100 hellos a second, at a host whose vanguards together carry less than that, now gets `timeout` where it got `busy`. That takes four vanguards far below their weights. We did not run it.
 
 **Floods.** On real processes and eight cores, one run each, honest visits before and after: `flood:fifth` served all, with a p95 of 2.05 and 2.08 s. `flood:slow-guard`, which misses its goals there in both, served 93% and 98%.
-The simulation's `hot-guard-line` gave the same report on one seed.
+In the simulation, `hot-guard-line` on one seed and `flood-8-links` on two served the same. `surge-small` served 0.5% fewer over eight seeds: more on four, and 5% fewer on the worst.
 
 **Tests.** `SlowVanguards.MakeNoHostThatHasRoomSayBusy`, `CapacityTest.ALoadThatAnyVanguardCarriesIsNotWhyTheyAreSlow` and `DeskTest.BunchedHellosAreACrowdOnlyIfTheHostsFirstHopsAreLate`.
 `CapacityTest.SlowVanguardsCanPassForFullOnesAtABusyHost` and `AdmissionTest.APointCanSayBusyForAPopularServiceWhoseCircuitStalls` are expected to fail.

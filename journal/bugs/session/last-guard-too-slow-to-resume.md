@@ -28,6 +28,7 @@ The logs have no client's other pins, so **the rest is inference.** `tools/crowd
 | F | SSSS | **5** | 27 to 39 |
 
 Every reset came after 44 to 47 s, as in the logs. By the run's shares, about 1 client in 15,000 had three such guards in a colour. With 10,000 chats and 13,000 visits under way that gives one or two resets, and its full machines would add to that.
+That was at 35b04fb5. With the later changes for 0.5.0, FFS resets 3 streams of 10.
 A random mix of 300 relays, 3,000 chats and slightly more faults gave none in one run.
 
 **Why it is not fixed.** Behind such a guard each round trip takes 4 s. A link, a trunk, a stem, a hello and a greeting need about seven, after the time to give up two guards.
