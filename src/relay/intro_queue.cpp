@@ -7,7 +7,6 @@ namespace lh {
 namespace {
 
 constexpr Duration kTick = 100ms;
-constexpr Duration kCalmTick = 1s;
 // Under load, introductions wait this long for company in a cell.
 constexpr Duration kBatchGap = 4ms;
 constexpr std::size_t kMostInMessage = kMostHopMessage / (wire::kMostSealedIntroduction + 12);
@@ -105,7 +104,7 @@ void IntroQueue::tell_gone(std::unique_ptr<Hop> client) {
 }
 
 void IntroQueue::introduce(wire::Introduce introduction, std::unique_ptr<Hop> client) {
-  if (absent_) return tell_unheard(std::move(client));
+  if (presence_ != Presence::kHeard) return tell_unheard(std::move(client));
   const std::uint64_t serial = next_serial_++;
   when_left(*client, [this, serial] { take(serial); });
   const Time now = commons_.scheduler.now();
@@ -194,7 +193,8 @@ bool IntroQueue::crowded() const {
 }
 
 bool IntroQueue::is_free() const {
-  return !absent_ && !crowded() && ranks_.size() < unused() && silence() < kLively;
+  return presence_ == Presence::kHeard && !crowded() && ranks_.size() < unused() &&
+         silence() < kLively;
 }
 
 void IntroQueue::turn_away(Caller caller, bool overdue) {
@@ -214,9 +214,13 @@ bool IntroQueue::has_stalled() const {
   return tick_.deadline() <= now - kLively || woke_ > now - wire::kLongestIntroduction;
 }
 
-// A backlog that grew while this relay was stopped says nothing of the host's room.
+// A host whose path is full gives more credit than the window can use. If it answers without a
+// pause, a backlog is a lack of room all the same. One that grew during a pause, here or on the way
+// to the host, says nothing of that.
 bool IntroQueue::lacks_room() const {
-  const bool spent = forwarded_.size() + waiting_.size() >= std::size_t{1} << credit_;
+  const std::size_t credit = std::size_t{1} << credit_;
+  const std::size_t backlog = lively() && !slow() ? std::min(credit, kUnpaced) : credit;
+  const bool spent = forwarded_.size() + waiting_.size() >= backlog;
   return load_ == wire::Load::kFull || (spent && !has_stalled());
 }
 
@@ -332,14 +336,14 @@ void IntroQueue::hear(ByteSpan message) {
     return;
   }
   if (decoded && std::holds_alternative<wire::Probe>(*decoded))
-    return host_->send(wire::encode<wire::ToHost>(wire::Hearing{!warned_}));
+    return host_->send(wire::encode<wire::ToHost>(wire::Hearing{presence_ != Presence::kWarned}));
   const auto* said = decoded ? std::get_if<wire::Answers>(&*decoded) : nullptr;
   if (said == nullptr || said->credit > wire::kMostCredit) return on_over();
   const bool late = silence() >= kLively;
   heard_ = commons_.scheduler.now();
   if (late) slow_until_ = heard_ + kSlowFor;
-  absent_ = false;
-  if (std::exchange(warned_, false)) host_->send(wire::encode<wire::ToHost>(wire::Hearing{true}));
+  if (std::exchange(presence_, Presence::kHeard) == Presence::kWarned)
+    host_->send(wire::encode<wire::ToHost>(wire::Hearing{true}));
   credit_ = said->credit;
   load_ = said->load;
   withdrawn_ = said->withdrawn;
@@ -418,12 +422,15 @@ void IntroQueue::tick(Time due) {
   if (now - due >= kLively) woke_ = now;
   if (!forwarded_.empty() && now - forwarded_.begin()->second.since >= kLongestDebt)
     return on_over();
-  if (!absent_ && silence() >= (slow() ? kLongestSilence : wire::kHostSilence)) {
-    absent_ = true;
+  const Duration allowed = slow() ? kLongestSilence : wire::kHostSilence;
+  if (presence_ == Presence::kHeard && silence() >= allowed) {
+    presence_ = Presence::kAbsent;
     for (auto& client : take_clients()) tell_unheard(std::move(client));
   }
-  if (silence() >= kLongestSilence && !std::exchange(warned_, true))
+  if (presence_ == Presence::kAbsent && silence() >= kLongestSilence) {
+    presence_ = Presence::kWarned;
     host_->send(wire::encode<wire::ToHost>(wire::Hearing{false}));
+  }
   // If all are held up by the check of their work, nothing else would ask whether the host lives.
   if (!lively() && forwarded_.empty() && ranks_.empty() && !waiting_.empty() &&
       now - waiting_.begin()->second.arrived >= kLively) {
@@ -438,15 +445,15 @@ void IntroQueue::tick(Time due) {
   plan_tick();
 }
 
-// A calm introduction is over before the first tick, and so wakes nobody.
+// Nothing is due while a host counts as lively, so a calm introduction wakes nobody.
 void IntroQueue::plan_tick() {
   if (waiting_.empty() && forwarded_.empty() && accepted_.empty()) return tick_.stop();
   const Time now = commons_.scheduler.now();
   const auto old = [&](const auto& callers) {
-    return !callers.empty() && now - callers.begin()->second.arrived >= kCalmTick;
+    return !callers.empty() && now - callers.begin()->second.arrived >= kLively;
   };
   const bool late = old(forwarded_) || old(waiting_);
-  const Time due = now + (late || waiting_.size() > unused() ? kTick : kCalmTick);
+  const Time due = now + (late || waiting_.size() > unused() ? kTick : kLively);
   if (due < tick_.deadline()) tick_.start_at(due, [this, due] { tick(due); });
 }
 

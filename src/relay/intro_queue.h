@@ -75,6 +75,13 @@ class IntroQueue {
     // When it reached its present stage.
     Time since;
   };
+  enum class Presence : std::uint8_t {
+    kHeard,
+    // Until the host speaks, newcomers are told at once that it is unheard.
+    kAbsent,
+    // And the host has been sent word of that.
+    kWarned,
+  };
   // The most work first, and then the earliest.
   using Rank = std::pair<int, std::uint64_t>;
   static Rank rank(puzzle::Effort effort, std::uint64_t serial) { return {-effort, serial}; }
@@ -125,10 +132,7 @@ class IntroQueue {
   Time epoch_;
   Time heard_{};
   Time slow_until_{};
-  // Until the host speaks, newcomers are told at once that it is unheard.
-  bool absent_ = false;
-  // And the host has been sent word of that.
-  bool warned_ = false;
+  Presence presence_ = Presence::kHeard;
   // A client has been told so since the host last spoke.
   bool missed_ = false;
   // When this relay last ran again after a stall.

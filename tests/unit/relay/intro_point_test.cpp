@@ -399,6 +399,28 @@ TEST_F(IntroPointTest, ForwardsNoFasterThanTheHostAnswersWhateverItsCredit) {
   EXPECT_LT(forwarded(host).size() - next, 60U);
 }
 
+TEST_F(IntroPointTest, ABacklogIsToldBusyWhileItsHostAnswersWhateverItsCredit) {
+  const End& host = enrol(wire::kMostCredit);
+  for (std::uint32_t next = 0; next < 250; ++next) {
+    for (int i = 0; i < 4; ++i) introduce(1);
+    host.say(wire::Answers{.credit = wire::kMostCredit, .answers = {{next}}});
+  }
+  const auto told = [this](std::string_view replies) {
+    return std::ranges::count(std::next(ends_.begin()), ends_.end(), replies, &End::replies);
+  };
+  EXPECT_GT(told("WB"), 100);
+  EXPECT_EQ(told("WU"), 0);
+}
+
+TEST_F(IntroPointTest, ABacklogThatGrewInAPauseOfItsHostIsNotToldBusy) {
+  const End& host = enrol(wire::kMostCredit);
+  for (int i = 0; i < 50; ++i) introduce(1);
+  const End& last = introduce(2);
+  clock_.advance(IntroQueue::kLongestWait);
+  host.say(wire::Answers{.credit = wire::kMostCredit});
+  EXPECT_EQ(last.replies(), "WU");
+}
+
 TEST_F(IntroPointTest, AddsNothingToTheQueueOfAHostThatIsLate) {
   const End& host = enrol(5);
   introduce(1);
