@@ -168,8 +168,11 @@ void ForkQueue::pass_next(Lane& lane) {
   if (!lane.turns.empty()) spare_ -= std::clamp(steps * lane.policy.surcharge, 0.0, kMostSurcharge);
 
   Backlog& backlog = lane.backlogs.at(source);
-  backlog.turn = lane.turns.emplace(clock, source);
   const auto fork = backlog.forks.begin();
+  // One that had got as far ahead as any may keeps taking turns though it asks no more. Else all
+  // that it has left waiting would go before those that still ask.
+  const Duration most = kMostRemembered * lane.policy.step;
+  backlog.turn = lane.turns.emplace(clock >= fork->came + most ? now + most : clock, source);
   const bool light = steps <= kStepsOfFetches && lane.turns.size() <= kFewSources &&
                      now >= fork->channel->source().linked_at + 2 * lane.policy.step;
   lane.reserve = std::max(lane.reserve - (light ? lane.policy.light_draw : 1), -1.0);

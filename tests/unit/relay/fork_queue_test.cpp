@@ -133,6 +133,16 @@ TEST_F(ForkQueueTest, WhoeverAskedLeastGoesFirstAndTheHeaviestTakeTurns) {
   EXPECT_THAT(passed_, ElementsAre(3, 3, 1, 2, 1, 2));
 }
 
+TEST_F(ForkQueueTest, AHeavySourceThatStopsAskingStillTakesTurns) {
+  use_up_line();
+  ask(caller(), 40);
+  fill_line(100ms);
+  ask(caller(), 40);
+  clock_.advance(10s);
+  passed_.resize(4);
+  EXPECT_THAT(passed_, ElementsAre(1, 2, 1, 2));
+}
+
 TEST_F(ForkQueueTest, AHostsForksGoOnThoughOthersFillTheLine) {
   use_up_line();
   Caller& flood = caller();
