@@ -201,9 +201,10 @@ std::optional<Tracer::Label> Link::take_cell(MutableBytes into, Order order, Sen
   links_.lag_.count_cell(bulk);
   const bool young = channel.sent_ < kYoungCells;
   if (young) ++channel.sent_;
-  if (young || (channel.queue_.empty() && channel.sent_in_a_row_ == 0))
-    ++links_.traffic_.brief_cells;
   const Time now = links_.turn_began_;
+  // A transfer that an earlier hop paces has no queue here, but it never pauses.
+  const bool alone = channel.queue_.empty() && channel.busy_until_ < now - kQuietBurst;
+  if (young || (alone && channel.sent_in_a_row_ == 0)) ++links_.traffic_.brief_cells;
   if (const auto ping = proxy_window_ ? proxy_window_->send(now) : std::nullopt) {
     notify_in_passing({0, *ping});
     notices_due_ = true;

@@ -300,6 +300,24 @@ TEST_F(LinksTest, BandwidthIsALimitAndQuietChannelsPassBulkOnes) {
   EXPECT_GE(in_seconds(loop_.now() - start), 600.0 * kCellSize / kRate - 0.1);
 }
 
+TEST_F(LinksTest, ATransferThatNeverQueuesHereIsNotBrief) {
+  Echo server(loop_);
+  Caller caller(client_, server.peer);
+  const auto brief_of = [&](std::size_t cells) {
+    const std::uint64_t before = server.links.traffic().brief_cells;
+    while (cells-- > 0) {
+      caller.received.clear();
+      caller.send({});
+      EXPECT_TRUE(run_until(loop_, [&] { return !caller.received.empty(); }));
+    }
+    return server.links.traffic().brief_cells - before;
+  };
+  EXPECT_GE(brief_of(16), 16U);
+  EXPECT_LT(brief_of(20), 10U);
+  run_for(loop_, 1s);
+  EXPECT_GE(brief_of(1), 1U);
+}
+
 TEST_F(LinksTest, ANewBandwidthHoldsForLinksThatAreOpen) {
   constexpr std::size_t kRate = 200'000;
   Echo echo(loop_);
