@@ -9,7 +9,6 @@ namespace {
 
 // Enough to wait out two silent stems even when no hedge is allowed.
 constexpr Duration kLongestFetch = 25s;
-constexpr Duration kRosterPoll = 100ms;
 // A new client has the time of the newest entry that its guard has, which is seldom over 10 s old.
 constexpr Duration kLongestLag = 45s;
 

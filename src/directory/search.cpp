@@ -13,8 +13,7 @@ namespace {
 constexpr unsigned kMostTries = 4;
 // Asking every seat is a hedge, which in a congested network only joins the same queues.
 constexpr Duration kWaitWithoutHedge = 6s;
-// How often to look whether a refresh has brought the newer roster, and for how long.
-constexpr Duration kRosterPoll = 50ms;
+// For a refresh to bring the newer roster.
 constexpr Duration kRosterWait = 8s;
 
 wire::Precedence precedence_of(const Fetched& fetched) {

@@ -7,6 +7,9 @@
 
 namespace lh {
 
+// How often a lookup that needs a newer roster looks whether that has come.
+inline constexpr Duration kRosterPoll = 50ms;
+
 // A descriptor that the service has signed.
 struct Fetched {
   Period period{};

@@ -11,10 +11,9 @@
 namespace lh {
 namespace {
 
-// The first copy brings nearly everything, so it has this start on the others.
-constexpr Duration kHeadStart = 1s;
-// For the seats beyond a quorum.
-constexpr Duration kPatience = 1s;
+// The first copy brings nearly everything, so it has this start on the others. The seats beyond a
+// quorum get as long.
+constexpr Duration kUsualCopy = 1s;
 
 // Whether no recovery entry has left out the entry that seated that holder. The roster forgets a
 // seat's oldest holders, but an entry is kept if a later one of its epoch is.
@@ -41,8 +40,7 @@ CatchUp::CatchUp(const SeatContext& context, Seating seating)
       seal_quorum_(ring_of(context, seating_).seal_quorum(seating_.k)),
       doubts_twins_(seating_.unanimous &&
                     sure_at(context, seating_) < seating_.find(context.id)->joined),
-      next_(context.scheduler),
-      review_(context.scheduler) {
+      next_(context.scheduler) {
   std::vector<SeatState> seats = seating_.seats;
   std::ranges::shuffle(seats, context_.random);
   std::ranges::stable_partition(
@@ -59,7 +57,7 @@ void CatchUp::add_peer(const NodeId& id) {
 void CatchUp::begin() {
   // With k of 1, its own disk is all that there is.
   if (peers_.empty()) return review();
-  next_.start(kHeadStart, [this] { ask_the_rest(); });
+  next_.start(kUsualCopy, [this] { ask_the_rest(); });
   ask_page(peers_[asked_++], BlindedKey{}, std::nullopt);
 }
 
@@ -160,17 +158,16 @@ void CatchUp::review() {
   const auto own = disk_state(context_, seating_);
   if (!own || !enough(*own)) {
     ask_the_rest();
-    return review_.start(kLongestReadPause, [this] { review(); });
+    return next_.start(kLongestReadPause, [this] { review(); });
   }
-  patient_until_ = patient_until_.value_or(now + kPatience);
+  patient_until_ = patient_until_.value_or(now + kUsualCopy);
   const auto awaited = [this](const Peer& peer) {
     return peer.tries == 0 && seating_.has(peer.id) && !context_.rings.is_down(peer.id);
   };
   if (now < *patient_until_ && std::ranges::any_of(peers_, awaited))
-    return review_.start_at(*patient_until_, [this] { review(); });
+    return next_.start_at(*patient_until_, [this] { review(); });
   lifetime_.renew();
   next_.stop();
-  review_.stop();
   for (Peer& peer : peers_) peer.retry.stop();
   on_done();
 }

@@ -73,7 +73,6 @@ class CatchUp {
   // Once it has a quorum: until when it waits for the first answers of the others.
   std::optional<Time> patient_until_;
   Timer next_;
-  Timer review_;
   Lifetime lifetime_;
 };
 

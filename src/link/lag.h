@@ -8,6 +8,9 @@
 
 namespace lh {
 
+// A shorter delay may be only jitter, or an acknowledgement that waits for data.
+inline constexpr Duration kNoticeableQueue = 40ms;
+
 // How long packets queue on this node's own way into the network. TCP backs off on each link alone,
 // and a relay has thousands that are nearly idle, so nothing else sees that their sum is too much.
 // It is the least delay among the last few links that were drawn, since one late neighbour says

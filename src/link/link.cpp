@@ -13,7 +13,6 @@ constexpr Duration kAcceptLimit = 10s;
 constexpr Duration kRelaysWait = 2500ms;
 constexpr Duration kOriginsWait = 10s;
 constexpr Duration kMarkedWait = 100ms;
-constexpr Duration kLongestSilence = 15s;
 // Before a ping for a late answer. Any sooner, and a brief queue sets off a ping on every link.
 // Half of it counts towards the wait for the pong.
 constexpr Duration kAnswerWait = 1s;
@@ -47,10 +46,10 @@ Link::~Link() {
 // has cost a dozen packets for nothing. A node that hears nobody may be cut off instead, and then a
 // fresh dial finds its way back sooner.
 Duration Link::dial_limit(bool last_address) const {
-  const bool connected = links_.loop_.now() < links_.last_heard_ + kLongestSilence;
+  const bool connected = links_.loop_.now() < links_.last_heard_ + kLongestLinkStall;
   const bool likely_slow =
       links_.silent_.contains(*peer_) || (last_address && links_.is_relay(*peer_));
-  return connected && likely_slow ? kLongestSilence : stretched(kDialLimit);
+  return connected && likely_slow ? kLongestLinkStall : stretched(kDialLimit);
 }
 
 void Link::dial(std::vector<Endpoint> addresses) {
@@ -211,7 +210,7 @@ void Link::sample_lag() {
 
 // When every neighbour is late, giving one up would only add a dial to the queue.
 Duration Link::stretched(Duration limit) const {
-  return std::min(limit + 4 * links_.known_lag(), kLongestSilence);
+  return std::min(limit + 4 * links_.known_lag(), kLongestLinkStall);
 }
 
 // While TCP is repeating something, a ping would only queue behind that.
@@ -233,7 +232,7 @@ void Link::await_pong(Duration wait, bool sent) {
     if (!silence_.awaits_pong() || closed_) return;
     silence_.stalled = is_held_up();
     const bool ignored = sent && !silence_.stalled;
-    const bool too_long = links_.loop_.now() >= silence_.pinged_at + kLongestSilence;
+    const bool too_long = links_.loop_.now() >= silence_.pinged_at + kLongestLinkStall;
     ignored || too_long || links_.is_presumed_dead(*this) ? close(Cause::kSilent) : ping();
   });
 }

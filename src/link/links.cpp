@@ -9,7 +9,6 @@ namespace {
 // For this long, circuits towards a peer that fell silent fail at once, while it is dialled again.
 constexpr Duration kSilenceRemembered = 60s;
 constexpr Duration kNearby = 2ms;
-constexpr Duration kLagging = 40ms;
 constexpr int kDrawsForLag = 4;
 constexpr Duration kUnusedLife = 3min;
 constexpr Duration kWatchGap = 10s;
@@ -45,8 +44,7 @@ Links::Links(Loop& loop, Options options)
 Links::~Links() = default;
 
 Endpoint Links::listen(const Endpoint& endpoint) {
-  if (!tidy_.running()) tidy();
-  if (!watch_.running()) watch_used_links();
+  if (!review_.running()) review();
   if (!sweep_.running()) close_idle_circuits();
   const auto accepted = [this](std::unique_ptr<Socket> socket) { admit(std::move(socket)); };
   return listeners_.emplace_back(loop_, endpoint, accepted).endpoint();
@@ -375,6 +373,12 @@ void Links::close_unused(Duration quiet, std::size_t most) {
   for (const auto& link : unused) link->close();
 }
 
+void Links::review() {
+  review_.start(kWatchGap, [this] { review(); });
+  tidy();
+  watch_used_links();
+}
+
 void Links::tidy() {
   const Time now = loop_.now();
   std::erase_if(silent_,
@@ -390,7 +394,6 @@ void Links::tidy() {
     }
   }
   for (const auto& link : strangers) link->close();
-  tidy_.start(1min, [this] { tidy(); });
 }
 
 // Origins watch their own links. Doing this by the clock saves two system calls for each circuit.
@@ -413,10 +416,9 @@ void Links::watch_used_links() {
     if (!used && before.contains(key)) stuck.push_back(link);
   }
   for (const auto& link : stuck) link->close(Link::Cause::kSilent);
-  watch_.start(kWatchGap, [this] { watch_used_links(); });
 }
 
-bool Links::lags() const { return known_lag() > kLagging; }
+bool Links::lags() const { return known_lag() > kNoticeableQueue; }
 
 const Links::Acceptor* Links::acceptor(std::uint8_t topic) const {
   const auto found = acceptors_.find(static_cast<Topic>(topic));

@@ -204,6 +204,7 @@ class Links {
   void remember(Link& link);
   void forget(Link& link, Link::Cause cause);
   void close_unused(Duration quiet, std::size_t most);
+  void review();
   void tidy();
   void watch_used_links();
   const Acceptor* acceptor(std::uint8_t topic) const;
@@ -302,8 +303,7 @@ class Links {
   std::size_t turn_of_eight_ = 0;
   std::uint64_t bulk_turns_ = 0;
   Timer pace_{loop_};
-  Timer tidy_{loop_};
-  Timer watch_{loop_};
+  Timer review_{loop_};
   Timer sweep_{loop_};
   Timer free_spares_{loop_};
   std::list<Listener> listeners_;

@@ -5,8 +5,6 @@
 namespace lh {
 namespace {
 
-// Longer than a link may stall before it is given up.
-constexpr Duration kLongestMemory = 15s;
 // In cells a second.
 constexpr double kThinnestLine = 12.5;
 
@@ -14,7 +12,8 @@ constexpr double kThinnestLine = 12.5;
 
 void Throughput::count(Rate& direction, Time now, std::size_t cells) {
   if (now < tested_until_) return;
-  clear_at_ = now + std::min(backlog(now) + static_cast<int>(cells) * cell_time(), kLongestMemory);
+  clear_at_ =
+      now + std::min(backlog(now) + static_cast<int>(cells) * cell_time(), kLongestLinkStall);
   direction.count(now, static_cast<double>(cells));
   peak_ = std::max(peak(now), direction.per_second(now));
   counted_at_ = now;
@@ -36,7 +35,7 @@ void Throughput::end_test(Time now, double rate) {
 Duration Throughput::cell_time() const { return scaled(1s, 1 / std::max(room_, kThinnestLine)); }
 
 double Throughput::peak(Time now) const {
-  return peak_ * std::exp(-in_seconds(now - counted_at_) / in_seconds(kLongestMemory));
+  return peak_ * std::exp(-in_seconds(now - counted_at_) / in_seconds(kLongestLinkStall));
 }
 
 }  // namespace lh

@@ -4,6 +4,9 @@
 
 namespace lh {
 
+// A relay gives up a link that has stalled for this long, so no backlog is remembered for longer.
+inline constexpr Duration kLongestLinkStall = 15s;
+
 // What an origin's link carries, and what it has been seen to have room for.
 class Throughput {
  public:

@@ -24,7 +24,6 @@ constexpr int kEnoughEvidence = 6;
 // must also have told of a queue.
 constexpr std::size_t kEnoughWords = 7;
 constexpr std::size_t kWordsKept = 12;
-constexpr Duration kNoticeable = 40ms;
 // With fewer, lateness does not prolong the rationing either.
 constexpr std::size_t kConfirmingWords = 3;
 constexpr std::size_t kSamplesKept = 5;
@@ -101,7 +100,7 @@ void AdmissionControl::hear(const PressurePoll::Sample& sample) {
   }
   if (sample.number <= stale_) return;
   if (sample.answered) note_word(sample);
-  if (!rationing_ && evidence_ == kEnoughEvidence && sample.queue > kNoticeable) {
+  if (!rationing_ && evidence_ == kEnoughEvidence && sample.queue > kNoticeableQueue) {
     for (int i = 0; i < kFollowUps; ++i) poll_();
   }
   if (sample.number > newest_) {
@@ -119,9 +118,9 @@ void AdmissionControl::hear(const PressurePoll::Sample& sample) {
 
 // In the order of asking, or one liar could save up its questions and answer them together.
 void AdmissionControl::note_word(const PressurePoll::Sample& sample) {
-  words_[sample.number] = sample.queue > kNoticeable;
+  words_[sample.number] = sample.queue > kNoticeableQueue;
   if (words_.size() > kWordsKept) words_.erase(words_.begin());
-  if (sample.queue <= kNoticeable) return;
+  if (sample.queue <= kNoticeableQueue) return;
   alert_until_ = scheduler_.now() + kAlertFor;
   if (words_of_a_queue() >= kConfirmingWords) confirmed_until_ = alert_until_;
 }
@@ -142,8 +141,8 @@ double AdmissionControl::relief() const {
   for (const auto& sample : samples_) {
     // A calm middle's answer was likelier held up on this relay's own line, which no cut would
     // free.
-    const bool late_counts =
-        scheduler_.now() < confirmed_until_ && (!sample.answered || sample.queue > kNoticeable);
+    const bool late_counts = scheduler_.now() < confirmed_until_ &&
+                             (!sample.answered || sample.queue > kNoticeableQueue);
     delays.push_back(std::max(sample.queue, late_counts ? sample.late : 0s));
   }
   std::ranges::sort(delays);

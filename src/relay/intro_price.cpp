@@ -5,11 +5,10 @@
 namespace lh {
 namespace {
 
-// About one retry's round trip, so that each rise can take effect before the next.
-constexpr Duration kRiseGap = 250ms;
+// About one retry's round trip, so that each rise can take effect before the next. Those who paid
+// the price and still did not fit sit one such gap out, since more work alone would not make room.
+constexpr std::chrono::milliseconds kRiseGap = 250ms;
 constexpr Duration kFallGap = 1s;
-// For those who paid the price and still did not fit: more work alone would not make room.
-constexpr std::chrono::milliseconds kPauseAfterPaying = 250ms;
 
 }  // namespace
 
@@ -33,7 +32,7 @@ wire::IntroBusy IntroPrice::turn_away(puzzle::Effort paid) {
     seasons_[0] = std::make_unique<Season>(Season{random_.draw<wire::PuzzleSeed>(), {}});
     rotation_.start(kSeedLife, [this] { rotate(); });
   }
-  if (paid_enough) return {seasons_[0]->seed, higher, kPauseAfterPaying};
+  if (paid_enough) return {seasons_[0]->seed, higher, kRiseGap};
   return {seasons_[0]->seed, effort_, 0ms};
 }
 

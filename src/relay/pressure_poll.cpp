@@ -10,11 +10,10 @@ constexpr std::size_t kMostUnanswered = 8;
 constexpr Duration kLongestWait = 20s;
 constexpr Duration kDialAndAnswer = 400ms;
 constexpr std::size_t kLongestMessage = 512;
-// An answer that has not come is reported after this, and after each doubling.
+// An answer that has not come is reported after this, and after each doubling. That counts from no
+// later than kDialAndAnswer, or a peer that seems far away would hold up all later reports.
 constexpr Duration kFirstLateness = 125ms;
 constexpr Duration kLastLateness = 1s;
-// One that is not even late by then counts as calm.
-constexpr Duration kLongestHoldUp = 600ms;
 
 }  // namespace
 
@@ -22,8 +21,7 @@ PressurePoll::Question::Question(Scheduler& scheduler, std::unique_ptr<Channel> 
                                  std::uint64_t count)
     : talk(std::in_place, std::move(channel), kLongestMessage),
       sample{.number = count},
-      timer(scheduler),
-      deadline(scheduler) {}
+      timer(scheduler) {}
 
 void PressurePoll::ask(const Peer& relay) {
   const Time asked_at = scheduler_.now();
@@ -32,8 +30,7 @@ void PressurePoll::ask(const Peer& relay) {
   Question& question =
       asked_.emplace_back(scheduler_, links_.open(relay, Topic::kPressure), ++questions_);
   question.due = asked_at + links_.quickest(relay.id).value_or(kDialAndAnswer);
-  watch(question, kFirstLateness);
-  question.deadline.start(kLongestHoldUp, [this, &question] { report(question); });
+  watch(question, std::min(question.due, asked_at + kDialAndAnswer), kFirstLateness);
   question.talk->on_closed = [this, &question] {
     question.talk.reset();
     report(question);
@@ -49,10 +46,10 @@ void PressurePoll::ask(const Peer& relay) {
   question.talk->send(wire::encode<wire::PressureRequest>(wire::AskForPressure{}));
 }
 
-void PressurePoll::watch(Question& question, Duration late) {
-  question.timer.start_at(question.due + late, [this, &question, late] {
-    if (late < kLastLateness) watch(question, 2 * late);
-    question.sample.late = late;
+void PressurePoll::watch(Question& question, Time from, Duration wait) {
+  question.timer.start_at(from + wait, [this, &question, from, wait] {
+    if (wait < kLastLateness) watch(question, from, 2 * wait);
+    question.sample.late = std::max(from + wait, question.due) - question.due;
     report(question);
   });
 }

@@ -47,10 +47,9 @@ class PressurePoll {
     bool reported = false;
     Time due;
     Timer timer;
-    Timer deadline;
   };
 
-  void watch(Question& question, Duration late);
+  void watch(Question& question, Time from, Duration wait);
   void report(Question& question);
   Conversation& keep(std::unique_ptr<Channel> channel);
 
