@@ -148,6 +148,18 @@ def test_a_flood_among_stalling_relays_is_answered_in_time(tmp_path):
     assert report["promises"]["replies"]["broken"] == 0, ledger
 
 
+@known_issue
+def test_a_point_that_holds_an_introduction_replies_in_time_among_stalling_relays(tmp_path):
+    flood = '{ kind = "flood", from = "clients", rate = 50, count = 4 }'
+    stalls = '{ kind = "throttle", share = 0.25, running = 0.03, cycle_ms = 5000, at_s = 3 }'
+    line = "services = 1, up_mbit = 0.5, down_mbit = 8"
+    report = simulate(tmp_path, one_host(line, 8, f"traffic = [{flood}]\nfaults = [{stalls}]"))
+    ledger = report["floods"]["flood"]
+    assert ledger["busy"] and not ledger["surplus"], ledger
+    with promised():
+        assert ledger["silent_at_point"] == 0 and ledger["longest_from_point_s"] <= 9.5, ledger
+
+
 def test_a_flood_that_fills_the_relays_fails_no_owed_fetch(tmp_path):
     flood = '{ kind = "flood", from = "clients", rate = 200, count = 8 }'
     fetches = '{ kind = "fetches", rate = 5, count = 4 }'
