@@ -25,3 +25,15 @@ def test_the_known_issues_are_the_tests_that_are_expected_to_fail():
 def test_the_journals_index_names_every_entry():
     named = re.findall(r"\]\(([\w.-]+\.md)\)", (ROOT / "journal/README.md").read_text())
     assert {*named, "README.md"} == {file.name for file in ROOT.glob("journal/*.md")}
+
+
+def test_every_link_in_the_manual_leads_to_a_page_and_its_heading():
+    def anchors(page):
+        prose = re.sub(r"```.*?```", "", page.read_text(), flags=re.S)
+        headings = re.findall(r"^#+ (.*)", prose, re.M)
+        return {"", *(re.sub(r"[^\w -]", "", text.lower()).replace(" ", "-") for text in headings)}
+
+    patterns = "*.md", "docs/**/*.md", "rig/*.md", "scenarios/*.md", "tests/*.md", "tools/*/*.md"
+    for page in (page for pattern in patterns for page in ROOT.glob(pattern)):
+        for file, anchor in re.findall(r"\]\((?!https?:)([^)#\s]*)#?([^)\s]*)\)", page.read_text()):
+            assert anchor in anchors(page.parent / file if file else page), (page, file, anchor)
