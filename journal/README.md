@@ -28,6 +28,7 @@ and what went wrong. Today's figures are under `docs/`.
 | File | Subject |
 |---|---|
 | [windows](windows.md) | A visitor for Windows: where the systems part, and what wine can show |
+| [simplifying](simplifying.md) | Fewer timers, named durations and flags than 0.4.1: what went, and what was left |
 
 ## Links and circuits
 
