@@ -104,3 +104,36 @@ The same reader read each change to an existing test or checker.
 | The first two, mended | `balanced` is false again if any try was silent or late, and that test has its first assertions back. It passes |
 | `LoopStall` | Laxer: the sleep is half as long again and has five tries, since waits for a processor no longer count |
 | Seats, late pins, the start page, the browsers' sites | Given more cases, with the same limits |
+
+## From 35b04fb5 to 489a5708
+
+A model reader that wrote none of the changes read every difference in `tests/`, `rig/`, `scenarios/`, `tools/`, `scripts/` and `src/`. Nothing was built or run. No checker changed, and no test was deleted.
+
+| Change | Verdict |
+|---|---|
+| `LimitedGuard.VisitsBesideUploads…` | **Its goal was lowered** as its known issue went: the expected failure asked for 112 of 180, and the plain test asks for over 100. Its floor rose from 70, with the same seeds and load. Six sets of seeds average 112.3, for 0.4.0's 113 and 0.4.1's 95. So the loss has gone and its return would be caught, but one of up to a tenth would not |
+| `whole-target:slow` | **An easier run under the old name:** 600 workers, as 0.4.1 had, where it had 450 and missed its goals. Load, faults and goals stand. The old case is `slow-450`, and its results were relabelled |
+| `SlowVanguards.…SayBusy` | Stricter: the same seed and load must now pass. What remains at a busy host is listed, with expected failures |
+| `LastGuard.CanBeTooSlow…` | New, and an expected failure. It went from 3 seeds to the first of 40 that fails, which keeps an open bug in sight |
+| The planted fault that keeps a trunk's secret past the hour | As strict. The secret lasts 1,000 hours and not for ever, and the unchanged test looks at 59 and 60 minutes |
+| The other planted faults | The same faults, in moved files. The old text of each is still found in its file |
+| `test_windows.py` | As strict: the same two commands, now read from the guide |
+| `test_past_capacity.py` | One new expected failure, which is listed. The old tests are untouched |
+| `AnOrigin.StaysWithItsThirdGuard…` | Stricter: eight seeds for one |
+| `GuardWatchInCrowd.AGuardThatOwesAnAnswer…` | As strict. It asks `PinChoice::evicts`, which now has that rule, at the same moments |
+| `LoopStall.IsOneLongTask…` | The same limits. It turns the count on, as only a relay now does |
+| `LateMarks`, `LatePins`, `OtherColoursLoad`, `StreamGateTest`, renamed types | Shared fixtures and names, with the same seeds, times and assertions |
+
+Three older changes had had no second reader:
+
+| Change | Verdict |
+|---|---|
+| The repair of `balanced` (2635d54e) | As strict as before the hedges: a try that is silent, or answered after 10 s, unbalances the ledger. A hedged try that ends in another error, such as *unheard*, no longer does if its twin is answered, as with a real client |
+| `test_full_seats_are_not_swapped_for_a_full_spare` (c7104a69) | Stricter: the old case is unchanged, and two more have its assertions |
+| `Pace.OnlyTwoLateStems…`, renamed (c3ef7035) | Stricter: every old assertion, and one more |
+
+**The counts.** No number was inlined to lower them. Six durations were joined with one that has the same value and another reason: a backend's `kProbeGap`, `kNeededFor`, `kBusyAfter`, catching up's `kPatience`, `kPauseAfterPaying` and `kShortStall`.
+Seven more are doubtful: `kUsualMemory`, `kGather`, `kLongestBare`, `kCalmTick`, `kStrangerReturns`, `kBusyGap` and a published port's `kLongestStall`. With all 13 back there would be 606, for 0.4.1's 623.
+
+**The source** showed no bug. Three changes of behaviour came with the simplifying. A stem pool's restock shares a timer with its pauses, so it is skipped during one, and holds refills back for 2 ms.
+A relay tidies its links every 10 s, and not every minute. A host with `--loops` now times its vanguards as other hosts do, though it still never leaves a late one.
