@@ -64,7 +64,7 @@ The third is far harder to cause: more work makes more tasks, and no longer ones
 
 That was still not enough. A model tester ran a real guard under `SCHED_IDLE` beside two busy processes, and a visitor's load got it marked in one run of four: a busy thread of low priority loses its turn in the middle of a task.
 So the kernel's count of time on the run queue is now taken off each pause, and a kernel that keeps none yields no stall. A loop that was starved so paused 22 times in six runs, and counted no stall. No test in the tree repeats that.
-The count is read only after a long pause, so a relay's first stall may go uncounted, and its mark come one cycle later. The rig's figures above are from before this.
+The count was at first read only after a long pause, so all waits since the last one came off the next, and a rare stall might never count. A relay now reads it every 375 ms while it works, and `LoopStall` tests that with a stand-in for the count. The rig's figures above are from before this.
 
 "Late while it carries little of its weight" was rejected. An overrated relay is full while it carries little, and a flood of handshakes has few bytes.
 

@@ -44,7 +44,7 @@ We do not record a visit's other relays. With 9% of the machines full, most visi
 | A worker's cores in use, less what was taken | 47% | 55% |
 
 The hypervisor took as much in both. So a worker that loses half of its time just keeps up in the tenth, and queues in the whole.
-Clients' CPU rose by half as the first late marks settled, and stayed there. Each client reviews its pins and circuits at every entry of the roster, and a larger network has more entries. On one machine with 3,000 relays that review was 16% of a crowd. We did not profile a worker, so that is a guess at the cause.
+Clients' CPU rose by half as the first late marks settled, and stayed there. Each client reviews its pins and circuits at every entry of the roster, and a larger network has more entries. On one machine with 3,000 relays that review was 16% of a crowd. We did not profile a worker, so that is a guess at the cause. The review has since been [cut to under two fifths](slow-relays-0.5.0.md#a-clients-cost-at-each-entry).
 Relays were also still dialling each other: workers opened 2,000 to 4,000 connections a second outside the cut, tunnels' included.
 
 **So 450 such workers do not carry it.** We had taken the tenth's 2.3 s as near enough, and that was wrong. To use 47% of their cores, as in the tenth, takes about 530. To have room for what the hypervisor takes needs more, so the next run should have 600.
