@@ -14,3 +14,11 @@ three at a time on four cores, took 7 to 27 s for the whole test. `Publisher.Pay
 **Cost.** None.
 
 **Test.** That one.
+
+## Again, with 0.5.0's toll
+
+The steeper toll made a store for three cost at least 8,192 tries for each place, and nobody changed the test. It took 66 s in an ordinary build, and ran out its 120 s once in a sanitized one on a loaded machine.
+
+The first host now publishes to roomy directories, which then restart with room for one. So no toll is owed, and those that hold its descriptor are full at once. The assertions, the 40 services and the 120 s are the same. Twenty sanitized runs under load passed. Tolls are still paid in `publisher_test.cpp` and `directory_test.cpp`, but no longer by a real process in any test.
+
+**Open, and not traced.** In the failed run the host solved six tolls in 100 s, and those services then stayed unpublished with no reason given. Slices of work are booked 4 ms apart on the host's own loop, however long they take. So our guess is that on a machine several times too slow they leave no time to publish.
