@@ -70,3 +70,30 @@ Every failure in the last two was `overloaded`, at a client whose guard was thro
 
 **What stands in the way.** Machines are busy, so each needs less to do. Two thirds of their work is carrying packets, 302 for a visit, of which about 200 carry data.
 A visit whose client or host is on a full machine cannot go around it. Nor may a guard be marked for a queue, since a visitor could then [have it named](late-marks.md#pinnable-relays). Together those were two thirds of the visits over 2 s.
+
+## The whole again
+
+[The second run](whole-target-0.5.0.md#the-second-run-on-490-workers), at 807072a3 on 490 workers, beside [a tenth on 60](scale/tenth-50898a34.json).
+
+| | The limit | Half | 90% | The last |
+|---|---|---|---|---|
+| **Machines:** when its services had all published, s after time 0 | -45 | -40 | -40 | -40 |
+| When its very last client had joined. All but 475 of 1.5 million had by 0 | -45 | 20 | 110 | 210 |
+| The p99 of its visits, s | 0.925 | 3.5 | 4.7 | Over 1% failed |
+| | **The limit** | **Typical** | **From 90 to 99%** | **The slowest 1%** |
+| **Served visits,** mean s: lookup | 0.20 | 0.24 | 0.58 | 1.74 |
+| Introduction | 0.20 | 0.26 | 0.60 | 1.64 |
+| Meeting | 0.175 | 0.22 | 0.39 | 1.91 |
+| Request | 0.35 | 0.43 | 0.62 | 1.38 |
+| **In all** | **0.925** | **1.15** | **2.19** | **6.68** |
+| The same in the tenth | | 0.96 | 1.29 | 2.47 |
+| | | **The quickest 90% of workers** | **The same in the tenth** | **The five last** |
+| **Cores' time:** computing in our code | | 15% | 10% | 16 to 18% |
+| Our system calls | | 6% | 5% | 7% |
+| Tunnels and interrupts, as a remainder | | 29% | 24% | 13 to 19% |
+| The disk and the rig | | 1% | 1% | 2% |
+| Waiting for the hypervisor | | 10% | 6% | **37 to 48%** |
+| Waiting for a packet or a timer | | 38% | 55% | 13 to 19% |
+
+With room to spare, as in the tenth, the typical visit is about 4% over the limit. The last machines are again the ones that the hypervisor starves.
+A client's CPU fell by a fifth from the first run. Reviewing only the roster entries that concern it was meant to do that, but the machines also differ. Why a few clients of most crowds joined late is not traced; in the first run and the tenth most had none.
