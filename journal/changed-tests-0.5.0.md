@@ -111,7 +111,7 @@ A model reader that wrote none of the changes read every difference in `tests/`,
 
 | Change | Verdict |
 |---|---|
-| `LimitedGuard.VisitsBesideUploads…` | **Its goal was lowered** as its known issue went: the expected failure asked for 112 of 180, and the plain test asks for over 100. Its floor rose from 70, with the same seeds and load. Six sets of seeds average 112.3, for 0.4.0's 113 and 0.4.1's 95. So the loss has gone and its return would be caught, but one of up to a tenth would not |
+| `LimitedGuard.VisitsBesideUploads…` | **Its goal was lowered, and has since been restored** with its known issue, since its seeds give 111. It was lowered as its known issue went: the expected failure asked for 112 of 180, and the plain test asks for over 100. Its floor rose from 70, with the same seeds and load. Six sets of seeds average 112.3, for 0.4.0's 113 and 0.4.1's 95. So the loss has gone and its return would be caught, but one of up to a tenth would not |
 | `whole-target:slow` | **An easier run under the old name:** 600 workers, as 0.4.1 had, where it had 450 and missed its goals. Load, faults and goals stand. The old case is `slow-450`, and its results were relabelled |
 | `SlowVanguards.…SayBusy` | Stricter: the same seed and load must now pass. What remains at a busy host is listed, with expected failures |
 | `LastGuard.CanBeTooSlow…` | New, and an expected failure. It went from 3 seeds to the first of 40 that fails, which keeps an open bug in sight |

@@ -96,4 +96,7 @@ A visit whose client or host is on a full machine cannot go around it. Nor may a
 | Waiting for a packet or a timer | | 38% | 55% | 13 to 19% |
 
 With room to spare, as in the tenth, the typical visit is about 4% over the limit. The last machines are again the ones that the hypervisor starves.
-A client's CPU fell by a fifth from the first run. Reviewing only the roster entries that concern it was meant to do that, but the machines also differ. Why a few clients of most crowds joined late is not traced; in the first run and the tenth most had none.
+A client's CPU fell by a fifth from the first run. Reviewing only the roster entries that concern it was meant to do that, but the machines also differ.
+
+**A few clients of most crowds joined minutes late, which is new.** About 1,100 were not ready at -50 s, and that number halved only every 30 s. In the first run it fell to none in 40 s, but for its three slow crowds.
+On one machine, with 6% of the relays throttled while 6,000 clients joined, one was over 40 s late with this build and none with f5e1bff0, in one run each. The narrower review is the first suspect. It is not traced, and is in the known issues.

@@ -24,7 +24,7 @@ Past that point both releases waste most of the guard: 210 visits met 6,800 refu
 
 ## Beside uploads
 
-`LimitedGuard.VisitsBesideUploadsGetAShareOfItsRoom` simulates that case. With no uploads all 180 visits are served, and take 110 of the 135 cells a second that the guard sends.
+`LimitedGuard.VisitsBesideUploadsCanGetTooLittleOfItsRoom` simulates that case. With no uploads all 180 visits are served, and take 110 of the 135 cells a second that the guard sends.
 On four seeds with uploads, bulk took 15 to 48 of those, and the guard refused 7 to 58 circuits a second, all for the queue on the client's own link.
 
 | Change | Seeds | Served of 180, mean |
@@ -43,4 +43,4 @@ On four seeds with uploads, bulk took 15 to 48 of those, and the guard refused 7
 So needless resumes are not the cause, and to undo either of those two fixes does not help. The loss is in circuits that are refused half built. We did not isolate what makes it greater than in 0.4.0; the second seat was not taken out.
 Neither gain was kept. A thin line is strained for good, and its sessions would never resume. A longer queue at every limited relay bears on floods, and on when a host leaves its guard, and neither was tried.
 
-**It has since gone,** by a change that we did not trace. At 35b04fb5 three sets of 16 seeds served 109, 114 and 115, and a later build 113, 116 and 107. The test had expected to fall short of 112, which was then a toss of a coin. It now asks for over 100, where its floor was 70.
+**It has nearly gone,** by a change that we did not trace. At 35b04fb5 three sets of 16 seeds served 109, 114 and 115, and a later build 113, 116 and 107. The test's own seeds give 111, so it still expects to fall short of 112, though any change of timing may flip that. Its floor is now 100, from 70.
