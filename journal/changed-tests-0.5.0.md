@@ -137,3 +137,13 @@ Seven more are doubtful: `kUsualMemory`, `kGather`, `kLongestBare`, `kCalmTick`,
 
 **The source** showed no bug. Three changes of behaviour came with the simplifying. A stem pool's restock shares a timer with its pauses, so it is skipped during one, and holds refills back for 2 ms.
 A relay tidies its links every 10 s, and not every minute. A host with `--loops` now times its vanguards as other hosts do, though it still never leaves a late one.
+
+## After the final code
+
+A model tester who wrote none of these read the old and new versions, and ran nothing.
+
+| Change | Verdict |
+|---|---|
+| `test_a_full_directory_refuses_in_words_and_evicts_nothing` (a7d48352) | As strict on its own promise: the same assertions, services and time, and the descriptor must now also outlast a restart into a full store. **It covers less:** no real process pays a toll in any test now, and the change steps around an [untraced stall](bugs/directory/full-directory-test-flaky.md) that may be the product's |
+| The outside trial of a restored list of clients | Stricter. The first host must still keep the stream and serve a new visit. `reload` must now exit 1, as the changelog says, and six more things are checked |
+| The outside trial of a `revoke` and a later `allow` across a cut | **Laxer,** as the new rule is. The old one wanted the `allow` to hold, and it still does not: it is undone, and passes because it warned. New checks want it to hold once repeated, and the first host to keep the client out. Its short cut is said to need no warning, but would pass with one. It gave none |

@@ -5,7 +5,9 @@ and judged the records with a checker of its own. It shares no code with [the ri
 
 ## The result
 
-The final code has yet to be run. The counts below are of the rehearsal at fcb07e0c.
+**On the final code, 807072a3, one rule of 58 broke:** `reset_in_a_minute`, for 8 of 39,790 ends of streams, all in [one episode](#what-it-found).
+The three runs had 27,481 visits, 13,094 fetches, 291 requests to revoke and 379 faults. No byte was wrong, no request came twice, no fetch was old, and no revoked client was served.
+They ran once, side by side on four cores that were about four fifths busy. Fourteen rehearsals on earlier commits broke three more rules. Each rule caught a violation that was planted in the final records.
 
 ## How it records
 
@@ -40,28 +42,29 @@ For each rule, one event of a real record is spoilt as the last column says, and
 
 | Promise | Rules, with their cases | Planted |
 |---|---|---|
-| An acknowledged descriptor can be fetched, with two seats out | `fetchable` 7,246, `fetchable_when_dead` 1,699, `never_not_found` 9,677 | `no_quorum`; `not_found` |
-| A fetch is never old | `never_older` 10,418, `same_bytes` 11,644, `client_never_goes_back` 11,644, `never_last_periods` 9,595 | A lower revision; another digest; the last period |
-| Nor expired, and ends in 25 s | `never_expired` 11,644 (**2 broken**), `fetch_in_25s` 13,286 | An earlier expiry; 26 s |
-| An acknowledgement has five seats, and is the only and highest one | `five_seats` 4,234, `one_per_revision` 4,234, `revisions_rise` 1,482, `publish_in_10s` 132 | Four seats; a twin; revision 1; `timeout` |
-| Bytes are right, or the stream is reset | `bytes_at_visitor` 20,822, `bytes_at_backend` 20,743, `no_clean_empty_stream` 5, `exit_0_means_read` 734 | A wrong byte; a short or empty clean end; unread input |
-| A request arrives at most once, at its own service, and not at all if it was held back and failed | `at_most_once` 20,779, `right_service` 20,779, `failed_means_unsent` 4,035 | One more arrival; another service |
+| An acknowledged descriptor can be fetched, with two seats out | `fetchable` 7,140, `fetchable_when_dead` 1,776, `never_not_found` 9,405 | `no_quorum`; `not_found` |
+| A fetch is never old | `never_older` 10,133, `same_bytes` 11,375, `client_never_goes_back` 11,375, `never_last_periods` 9,360 | A lower revision; another digest; the last period |
+| Nor expired, and ends in 25 s | `never_expired` 11,375, `fetch_in_25s` 12,945 | An earlier expiry; 26 s |
+| An acknowledgement has five seats, and is the only and highest one | `five_seats` 4,314, `one_per_revision` 4,314, `revisions_rise` 1,485, `publish_in_10s` 158 | Four seats; a twin; revision 1; `timeout` |
+| Bytes are right, or the stream is reset | `bytes_at_visitor` 19,954, `bytes_at_backend` 19,836, `no_clean_empty_stream` 15, `exit_0_means_read` 708 | A wrong byte; a short or empty clean end; unread input |
+| A request arrives at most once, at its own service, and not at all if it was held back and failed | `at_most_once` 19,877, `right_service` 19,877, `failed_means_unsent` 3,548 | One more arrival; another service |
 | No relay or client keeps an address | `no_address_at_relays` 886, `no_address_at_clients` 108 | One in a log |
-| A flood gets `busy`, and never silence | `busy_never_silent` 5,998, `flooded_serves_or_is_busy` 39, `flood_reaches_no_backend` 1 | A silent introduction; `timeout`; a connection |
-| A visit is served in 10 s, from 45 s after a fault | `served_in_10s` 2,310 | 10.1 s |
-| Visits go on with two relays out or any number slow, and with no authority | `visits_go_on` 6,768 (**4 broken**), `visits_without_authorities` 1,021, `reachable_is_true` 5,423 | `timeout` |
-| A stream outlives six relays, and a cut of an end for 25 s | `stream_outlives_relays` 16,310, `stream_outlives_a_short_cut` 1,363 | A reset |
-| Nothing hangs | `listed_error_by_30s` 6,392, `reset_in_a_minute` 41,565, `every_visit_ends` 22,993, `dead_host_error_in_15s` 41 (**1 broken**) | A bare end; 62 s; no end; 16 s |
-| Errors are true | `http_codes` 795, `refused_is_true` 26,660, `offline_is_true` 4,145, `not_found_is_true` 3,714, `key_errors_are_true` 21,072, `dead_host_is_not_busy_or_ok` 151 | Each, said falsely |
-| Only allowed clients get in, and a revocation holds on every host | `only_allowed` 721, `revoked_gets_no_visit` 3,783, `revoked_passes_no_byte` 80, `revoke_succeeds` 30 | An arrival; one byte written after it; `unconfirmed` |
-| Another host serves within 30 s, and a standby gives way again | `other_host_serves_by_30s` 100, `standby_gives_way` 258 | `timeout`; an arrival at the standby |
-| No visit fails in a replacement, or a stop beside another host | `handover_fails_no_visit` 1,177, `replacement_succeeds` 10 | `timeout`; a failed replacement |
+| A flood gets `busy`, and never silence | `busy_never_silent` 5,963, `flooded_serves_or_is_busy` 45, `flood_reaches_no_backend` 1 | A silent introduction; `timeout`; a connection |
+| A visit is served in 10 s, from 45 s after a fault | `served_in_10s` 2,275 | 10.1 s |
+| Visits go on with two relays out or any number slow, and with no authority | `visits_go_on` 6,621, `visits_without_authorities` 1,026, `reachable_is_true` 5,070 | `timeout` |
+| A stream outlives six relays, and a cut of an end for 25 s | `stream_outlives_relays` 15,866, `stream_outlives_a_short_cut` 1,199 | A reset |
+| Nothing hangs | `listed_error_by_30s` 5,682, `reset_in_a_minute` 39,790 (**8 broken**), `every_visit_ends` 21,831, `dead_host_error_in_15s` 39 | A bare end; 62 s; no end; 16 s |
+| Errors are true | `http_codes` 779, `refused_is_true` 24,872, `offline_is_true` 4,037, `not_found_is_true` 3,791, `key_errors_are_true` 20,102, `dead_host_is_not_busy_or_ok` 96 | Each, said falsely |
+| Only allowed clients get in, and a revocation holds on every host | `only_allowed` 678, `revoked_gets_no_visit` 3,835, `revoked_passes_no_byte` 40, `revoke_succeeds` 27 | An arrival; one byte written after it; `unconfirmed` |
+| Another host serves within 30 s, and a standby gives way again | `other_host_serves_by_30s` 95, `standby_gives_way` 274 | `timeout`; an arrival at the standby |
+| No visit fails in a replacement, or a stop beside another host | `handover_fails_no_visit` 990, `replacement_succeeds` 10 | `timeout`; a failed replacement |
 | A lone host keeps its points over a restart | `restart_keeps_points` 5 | A new instance |
-| A host dials only its guards, and only silence leads to a third | `host_dials_only_guards` 575, `third_guard_only_for_silence` 60, `guards_change_slowly` 42 | A dial of an authority, or of every guard |
-| The roster never forks, and `steady` has started | `never_forks` 7,812, `steady_has_started` 637 | Another head; no start |
-| Daemons stop cleanly, never crash, answer, and are healthy 45 s after a fault | `never_crashes` 1,542, `status_answers` 43,901, `healthy_45s_after` 4,116 | SIGSEGV; no answer; a trouble |
+| A host dials only its guards, and only silence leads to a third | `host_dials_only_guards` 520, `third_guard_only_for_silence` 60, `guards_change_slowly` 42 | A dial of an authority, or of every guard |
+| The roster never forks, and `steady` has started | `never_forks` 7,874, `steady_has_started` 644 | Another head; no start |
+| Daemons stop cleanly, never crash, answer, and are healthy 45 s after a fault | `never_crashes` 1,506, `status_answers` 44,211, `healthy_45s_after` 4,913 | SIGSEGV; no answer; a trouble |
 
-**A control on real processes** rolls every relay back to an old disk, which is more than the promise allows. `never_not_found` caught it each time.
+**A control on real processes** rolls every relay back to an old disk, which is more than the promise allows. `never_not_found` caught it in two rehearsals, 2 and 11 times.
+On the final code it broke only `reachable_is_true`, 3 times, and no rule on fetches. Why not was not traced, so it is a weak control.
 
 ## What it found
 
@@ -69,8 +72,9 @@ For each rule, one event of a real record is spoilt as the last column says, and
 |---|---|---|
 | A private host cannot go back to 0.4.1 | By trial, 0.4.1 calls the new `NAME.listed` damaged and does not start. Relays, authorities and clients do go back | The changelog says so, and gives the way |
 | [A fetch gives an expired descriptor after a blackout](bugs/roster/expired-fetch-after-blackout.md) | `never_expired` | A known issue, with an expected failure |
-| A silent host's error can take over 15 s on quick lines | `dead_host_error_in_15s`. The host had been slow for 0.2 s, just before it was cut off. Visits ended after up to 24.5 s. The specification waits 20 s for a host that answered late in the last minute, so that is the likely cause | The promise does not name this case |
+| A silent host's error can take over 15 s on quick lines | `dead_host_error_in_15s`. The host had been slow for 0.2 s, just before it was cut off. Visits ended after up to 24.5 s. The specification waits 20 s for a host that answered late in the last minute, so that is the likely cause | The promise now names this case. The rule still allows 15 s |
 | A burst is `overloaded` behind a full guard | `visits_go_on`: 4 of a burst of 12, while one of the client's guards was cut off and another had 1 Mbit/s for all its users | The error is true, and the known issues have it. The rule knows no bandwidth, and stays so |
+| Streams were reset 61.5 to 64.3 s after their last byte | `reset_in_a_minute`, on the final code. A private host's line was cut to 1 Mbit/s, and eight streams of one client stood still. 9 to 12 s later the host lost power, and came back with an old disk. They were reset 51 to 53 s after that loss | The record cannot show whether they had a path while they stood still, so the promise may have held. It is listed, with no test, and was not repeated or traced |
 
 ## The runs
 
@@ -90,8 +94,11 @@ For each rule, one event of a real record is spoilt as the last column says, and
 | fcb07e0c | *Parts:* late relays, hand-overs, restarts, guards, a take-over, a flood | 9,486 | 4,461 | 64 | `visits_go_on` 4 |
 | | *Storms,* on 54 relays: as the second run | 9,195 | 3,978 | 207 | `never_expired` 2 |
 | | *Private,* with 148 revocations | 10,066 | 5,034 | 115 | `dead_host_error_in_15s` 1 |
+| 807072a3 | *Parts,* on a new seed | 9,172 | 4,439 | 65 | None |
+| | *Storms* | 8,842 | 3,821 | 208 | None |
+| | *Private,* with 162 revocations | 9,467 | 4,834 | 106 | `reset_in_a_minute` 8 |
 
-The rehearsals shared a machine whose load was 40 to 150. The recorder was never over 0.5 s late, but once in each control.
+The rehearsals shared a machine whose load was 40 to 150. The recorder was never over 0.5 s late, but once in each control, and for 0.64 s in the final blackout.
 
 ### What was changed after a hit
 
@@ -108,7 +115,8 @@ No limit was loosened. These were mistakes in the recorder or the checker, and t
 - Nothing lies, forges or runs twice. There are no bridges, IPv6, slow disks, changes of the roster's members, or relays short of CPU.
 - A disk in memory loses no unsynced write. Old disks stand in for that. The machine's boot id never changes.
 - It sees which guards a node dials, but no path. The flood is 250 introductions a second, and fills no relay.
-- A visit is not owed while its client or lone host has a fault, nor for 45 s after. Those are counted apart.
+- A visit is not owed while its client or lone host has a fault, nor for 45 s after. In the final runs none of 4,884 failed once both ends were back.
+  Nor is one owed in these cases, where some failed: 42 of 555 while an end was slow or its disk full, 3 of 1,565 around a fault of one of two hosts, and 2 of 1,016 with over two relays out.
 - `steady` was started at the founding, and not by a vote under load.
 
 ## Each promise of 0.4.0
