@@ -77,6 +77,7 @@ and what went wrong. Today's figures are under `docs/`.
 | [directory-costs](directory-costs.md) | Descriptor sizes, lookups, the store and tolls |
 | [lookup-stems](lookup-stems.md) | One stem for a lookup, against one for each directory |
 | [upkeep-that-yields](upkeep-that-yields.md) | One gate for a host's publishing, audits and spare points |
+| [load-0.5.0](load-0.5.0.md) | Each goal under load on fresh seeds, beside 0.4.1, and why two of the rig's floods failed |
 | [replies-among-slow-relays](replies-among-slow-relays.md) | Why a flood broke the fifth promise on real machines, and why its tool now hedges |
 
 ## Visits and sessions

@@ -33,3 +33,18 @@ The first serves a third fewer, and is close to a rule that [made `busy` false](
 It was tuned on those same seeds, and has not run on real processes or in the large scenarios. Of its six bad runs, two serve under 10 visits and look like the fault above.
 
 `SlowGuard.AHostThatStaysWithItServesOrIsBusy` now demands the promise of seeds 1 to 96, and stops at the first that breaks it.
+
+## Tried again for 0.5.0
+
+[A patch](crowded-out-is-busy.patch) to 807072a3 uses that rule only for the name of the error. No visit ends sooner or later for it, so nobody could tell a release by it.
+
+| 60 kB/s | Seeds | Runs with other errors than `busy` | `timeout`; `rendezvous_failed` | Served |
+|---|---|---|---|---|
+| Without it | 1 to 48 | 10 | 13; 41 | 3,049 |
+| With it | 1 to 48 | 1 | 1; 0 | 3,047 |
+| With it | 49 to 144 | 2 | 1; 0 | 5,981 |
+
+**It is not in the release.** With it, `SlowVanguards.MakeNoHostThatHasRoomSayBusy` had one false `busy`, and the next build without it had none. We did not trace that visit.
+But the rule cannot tell a full guard from vanguards that keep stalling, since a visitor hears the same of both.
+
+A host that refuses a failed join as busy while its guard is strained changed none of the first 48 runs.
