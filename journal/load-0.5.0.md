@@ -78,10 +78,25 @@ With no surcharge the case still failed, and `flood-100-links` served 86 to 92% 
 
 ## `pulses` is starved on eight cores
 
-Its processes used about 180 core-seconds, nearly all in five bursts, and the switch was 5 ms late. With a fifth of the rate and a fifth of a core for the host it passed: every honest visit, with a p95 of 1.9 s, and a balanced ledger. That is one run.
+Its processes used 170 core-seconds besides the switch, where eight cores have 160 in the 20 s of the flood, and the switch was 5 ms late. With a fifth of the rate and a fifth of a core for the host it passed: every honest visit, with a p95 of 1.9 s, and a balanced ledger. That is one run.
 
 ## The fifth promise among stalling relays
 
 [One seed of twelve](replies-among-slow-relays.md#the-limit) had a point's reply after 11.9 s. With a tenth of the relays stalling, 12 small seeds had none over 7.9 s. With a quarter, and a host that lacks room, one seed of six breaks it, and three of three if a stall lasts 4.85 s.
 
-A reply crosses four relays, and each that is stopped holds it for a whole stall. No rule at the point bounds that, and it may not say busy before 5 s, since the host could still join. So we changed nothing, and it has an expected failure. A client ends the attempt at 9 s by its own clock.
+We did not trace those replies. But one crosses four relays, and each that is stopped holds it for a whole stall. No rule at the point bounds that, and it may not say busy before 5 s, since the host could still join. So we changed nothing, and it has an expected failure. A client ends the attempt at 9 s by its own clock.
+
+## A host with 2,000 services
+
+    sudo scripts/rig run start --set machines.host.services=2000 --set duration_s=80 --set 'faults=[{kind="kill",role="host",at_s=20,until_s=21}]'
+
+The host, 40 relays and the switch shared four cores, and other work had the rest. The rig's hosts save no points, so this restart is a fresh start. These are the seconds until all were reachable.
+
+| Build | The machine's load | First start | After the kill |
+|---|---|---|---|
+| 807072a3, the release | 34 to 53 | Over 10, and not recorded; 11.5; 12.1 | 16.2, 16.7, 14.8 |
+| 35b04fb5 | 58 | 11.1 | 14.4 |
+| 0.4.1 | 58; 34 | 13.3; over 19.8 | 22.4; 14.5 |
+| The release, killed at 30 s. In the last three, compilers shared its cores | 77 to 117 | 15.9, 19.4, 16.4, 14.3 | **Over 29 in three,** and 15.1 |
+
+**The goal of 10 s is missed.** Four cores [allow no less than 7 s](stored-points.md#what-each-change-gains). On a starved machine a restart can be far slower: one run had 496 services back after 29 s. That is not traced, and 0.4.1 was not run so.
