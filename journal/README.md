@@ -175,6 +175,7 @@ and what went wrong. Today's figures are under `docs/`.
 | [outside-check-0.5.0](outside-check-0.5.0.md) | A second checker with 58 rules, its runs on this release, and what became of each earlier promise |
 | [steering-guards](steering-guards.md) | An outside attempt to move or find a guard by load and by late signals, and new parts tried in pairs |
 | [testers-0.5.0-release](testers-0.5.0-release.md) | That release's new parts in pairs, a loaded upgrade from 0.4.1, and the earlier bugs' scripts |
+| [rig-runs-of-0.5.0](rig-runs-of-0.5.0.md) | `promises`, `storm`, `churn`, the soak, ThreadSanitizer and the fuzzers |
 | [rig-runs-of-0.4.1](rig-runs-of-0.4.1.md) | The rig's scenarios on that release, and what each showed |
 | [soak](soak.md) | An hour of churn, and what kept growing |
 | [rig](rig.md) | One harness for real processes in place of seven, and shaped packets |
