@@ -222,6 +222,7 @@ void Door::admit(std::unique_ptr<Pipe> application, const wire::DoorRequest& des
     return refusal_.start(0s, [this] { on_ended("the limit of open files is reached"); });
   }
   application->hold(files_.take());
+  if (kind_ == Kind::kHttpProxy) application = browsers_.watch(std::move(application));
   const auto passage =
       passages_.emplace(passages_.end(), *this, std::move(application), destination);
   passage->start(passage);

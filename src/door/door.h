@@ -3,6 +3,7 @@
 #include <list>
 
 #include "control/ask.h"
+#include "door/browser_pipes.h"
 #include "door/pump.h"
 #include "proxy/dialect.h"
 #include "session/fate.h"
@@ -18,6 +19,7 @@ namespace lh {
 class Door {
  public:
   enum class Kind {
+    // For a browser, whose connections end as door/browser_pipes.h says.
     kHttpProxy,
     // A connection sends a DoorRequest, and reads one line: a failure in JSON, or an empty one and
     // then the stream as door/door_pipe.h has it.
@@ -69,6 +71,7 @@ class Door {
   bool awaited_ = false;
   // Passages that the client has yet to answer.
   std::size_t unopened_ = 0;
+  BrowserPipes browsers_{loop_};
   std::list<Passage> passages_;
 };
 

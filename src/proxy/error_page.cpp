@@ -120,6 +120,16 @@ std::string incomplete_response(std::string_view method) {
       method);
 }
 
+std::string not_running_response(std::string_view method) {
+  constexpr FaultInfo kInfo{
+      .name = "not_running", .http_status = kUnavailable, .title = "Lanternhouse is not running"};
+  return plain_response(kInfo,
+                        paragraph("This window has lost its client, so nothing was sent.") +
+                            paragraph("Try again. If it goes on, close this window and start "
+                                      "Lanternhouse again."),
+                        method);
+}
+
 std::string in_doubt_response(std::string_view method) {
   constexpr FaultInfo kInfo{
       .name = "in_doubt", .http_status = 502, .title = "Your request may have arrived"};

@@ -24,5 +24,7 @@ std::string in_doubt_response(std::string_view method);
 std::string bad_gateway_response(std::string_view method);
 // For one whose body had not all left by then.
 std::string incomplete_response(std::string_view method);
+// For one that has waited in vain for a client.
+std::string not_running_response(std::string_view method);
 
 }  // namespace lh
