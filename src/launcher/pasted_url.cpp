@@ -11,6 +11,7 @@
 #include "crypto/address.h"
 #include "crypto/suffix.h"
 #include "names/name.h"
+#include "names/near_miss.h"
 
 namespace lh::launcher {
 namespace {
@@ -161,6 +162,11 @@ std::string mended_address(std::string host) {
   const std::string subdomains = host.substr(0, dot + 1);
   std::string address = host.substr(subdomains.size());
   std::erase(address, '-');
+  if (!lantern_stem(address) && is_near_miss(host)) {
+    throw UsageError(
+        "this address is mistyped: it does not end in .lantern; copy it again, and do not try it "
+        "in an ordinary browser");
+  }
   require_address(address);
   return subdomains + address;
 }

@@ -9,10 +9,12 @@
 #include "crypto/suffix.h"
 #include "http/html.h"
 #include "http/percent.h"
+#include "names/near_miss.h"
 
 namespace lh::launcher {
 namespace {
 
+constexpr std::string_view kScheme = "http://";
 constexpr std::string_view kForm = R"(<form method="post" action="/{action}" accept-charset="utf-8">
 <p><label for="address">The site's .lantern address</label>
 <input id="address" name="address" type="text" value="{typed}" required autofocus
@@ -71,14 +73,16 @@ std::string StartPage::operator()(const HttpMessage& request,
   const std::string& url = request.text();
   // Only a proxy is asked for a whole URL, so a page in another browser that finds our port gets
   // no further.
-  if (!url.starts_with("http://")) return response(403, "");
+  if (!url.starts_with(kScheme)) return response(403, "");
   if (const auto* failure = std::get_if<Failure>(&network_)) {
     return response(500, html_page("Lanternhouse cannot start", paragraph(sentence(*failure))));
   }
   const auto& network = std::get<Network>(network_);
   if (!url.starts_with(kUrl)) {
-    const bool is_site = url.find(kLanternSuffix) != std::string::npos;
-    if (!is_site) return response(403, html_page("Only .lantern addresses can be opened", ""));
+    const std::string_view place = std::string_view(url).substr(kScheme.size());
+    const std::string_view host = place.substr(0, place.find_first_of(":/"));
+    if (!lantern_stem(host) && !is_near_miss(host))
+      return response(403, html_page("Only .lantern addresses can be opened", ""));
     // It was typed in the address bar.
     return response(303, "", fmt::format("Location: {}?{}\r\n", kUrl, percent_encoded(url)));
   }

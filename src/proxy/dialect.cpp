@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "crypto/address.h"
+#include "names/near_miss.h"
 
 namespace lh {
 
@@ -18,7 +19,7 @@ std::variant<Destination, Failure> destination_of(const Digest& identity, std::s
     return Destination{{identity, *service}, port};
   }
   const auto error = std::get<AddressError>(parsed);
-  if (error == AddressError::kNotLantern) return Failure{Fault::kNotLantern};
+  if (error == AddressError::kNotLantern && !is_near_miss(host)) return Failure{Fault::kNotLantern};
   return Failure{.fault = Fault::kBadAddress,
                  .detail = fmt::format("The reason is that {}.", describe(error))};
 }

@@ -26,7 +26,8 @@ constexpr std::array<FaultInfo, static_cast<std::size_t>(Fault::kMaxValue) + 1> 
      "The key may have been revoked. Ask the people who run the service to authorise it."},
     {"bad_address", 0x02, 0xf6, 400, "This address is mistyped",
      "This is not a valid .lantern address.",
-     "Copy the address again. It has 56 letters and digits before .lantern."},
+     "Copy the address again. It has 56 letters and digits before .lantern. Do not try it in an "
+     "ordinary browser, or search for it: that would show others where you go."},
     {"timeout", 0x03, 0xf7, 504, "No answer came in time", "The visit got no answer in time.",
      "Try again. If no site opens, 'lanternhouse status' says "
      "why. A network that blocks connections needs one of the settings reachable-ports, "
@@ -42,7 +43,8 @@ constexpr std::array<FaultInfo, static_cast<std::size_t>(Fault::kMaxValue) + 1> 
      "Check the port, and whether the link should begin with http or https."},
     {"not_lantern", 0x02, 0x02, 403, "Only .lantern sites can be opened here",
      "This is not a .lantern address, so it was neither looked up nor contacted.",
-     "Use another browser for ordinary sites and for searching."},
+     "If you meant a .lantern site, check what you typed, and do not try it anywhere else: that "
+     "would show others where you go. Ordinary sites and searches need an ordinary browser."},
     {"client_full", 0x01, 0x01, 503, "Too many connections at once",
      "This client already has as many visits or open files as it is allowed.",
      "Close some connections, and try again."},

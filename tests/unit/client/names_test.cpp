@@ -45,6 +45,41 @@ TEST(NamesInProxies, AnUnknownNameIsRefusedAndAMistypedAddressIsNoName) {
   EXPECT_THAT(hear_http("GET http://tips.paper/").reply, HasSubstr("not_lantern"));
 }
 
+TEST(NamesInProxies, NobodyWhoMistypesAnEndingIsSentToAnotherBrowser) {
+  const std::string stem = some_address().substr(0, 56);
+  for (const std::string& host : {stem,
+                                  stem + ".",
+                                  stem + ".lantren",
+                                  stem + ".lant",
+                                  stem + "lantern",
+                                  stem + ",lantern",
+                                  stem + "+lantern",
+                                  stem + "%20lantern",
+                                  stem + ".lantern.com",
+                                  stem + ".lantern..",
+                                  stem + ".lantern)",
+                                  stem + ".onion",
+                                  "www." + stem + ".com",
+                                  stem.substr(0, 40),
+                                  stem.substr(0, 27) + "-" + stem.substr(27),
+                                  "0" + stem.substr(2),
+                                  "tips.paper.lantren"s,
+                                  "tips.LATERN"s,
+                                  "tips.lanterns"s,
+                                  "tips.lanturn."s,
+                                  "tips,lantern"s,
+                                  "tips.lantern.org"s}) {
+    const std::string page = hear_http("GET http://" + host + "/").reply;
+    EXPECT_THAT(page, HasSubstr("This address is mistyped")) << host;
+    EXPECT_THAT(page, HasSubstr("Do not try it in an ordinary browser")) << host;
+    EXPECT_THAT(hear_socks(host).reply, StartsWith("\5\0\5\xf6"s)) << host;
+  }
+  for (const std::string host : {"example.org", "lantern.io", "how+to+send+a+tip+to+a+newspaper"}) {
+    const std::string page = hear_http("GET http://" + host + "/").reply;
+    EXPECT_THAT(page, AllOf(HasSubstr("not_lantern"), HasSubstr("do not try it anywhere else")));
+  }
+}
+
 TEST(NamesInProxies, AWindowSendsNothingByNameToAnotherAddress) {
   EXPECT_TRUE(hear_http("POST http://tips.paper.lantern/", some_service(2)).destination);
   EXPECT_TRUE(hear_http("GET http://" + some_address(2), some_service(1)).destination);

@@ -100,6 +100,13 @@ TEST_F(StartPageTest, OnlyItsOwnFormOpensASiteAndNoPageTellsWhich) {
   }
 }
 
+TEST_F(StartPageTest, AWrongEndingIsCalledMistyped) {
+  const std::string host = some_address().substr(0, 56) + ".lantren";
+  EXPECT_THAT(ask("POST " + home + action(), "address=" + host), HasSubstr("is mistyped"));
+  EXPECT_THAT(ask("GET http://" + host + "/"), HasSubstr("Location: " + home + "?"));
+  EXPECT_THAT(ask("GET http://example.org/?.lantern"), StartsWith("HTTP/1.1 403"));
+}
+
 TEST_F(StartPageTest, AMistakeIsNamedAndStaysText) {
   const std::string answer = ask("POST " + home + action(), "address=" + percent_encoded("\"><i>"));
   EXPECT_THAT(answer, HasSubstr("Bad address: it does not end in .lantern."));
