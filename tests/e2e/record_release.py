@@ -22,8 +22,12 @@ def record(lab: Lab, archive: Path) -> None:
     addresses = {name: host.address_of(name) for name in ("open", "private")}
     key = run("client", "key", addresses["private"], "--state", client.state).stdout.strip()
     run("service", "allow", "private", "alice", key, "--state", host.state)
+    other = run("client", "key", addresses["private"], "--state", lab.folder("bob")).stdout.strip()
+    run("service", "allow", "private", "bob", other, "--state", host.state)
+    run("service", "revoke", "private", "bob", "--state", host.state)
     client.wait_until_ready()
     eventually(lambda: all(len(s["acknowledged_by"]) == 6 for s in host.status()["services"]))
+    eventually((host.state / "points/open").exists)
     guards = {role: sorted(release.guards(role)) for role in SOURCES}
     host.kill()
 
