@@ -66,19 +66,31 @@ DescriptorStore::DescriptorStore(Scheduler& scheduler, Store& store, std::uint64
     : scheduler_(scheduler),
       store_(store),
       limit_(limit),
-      past_(stored<Past>(store, kPastKey).value_or(Past{})),
-      farewell_(stored<Farewell>(store, kFarewellKey).value_or(Farewell{})),
-      records_(stored<ArcRecords>(store, kArcRecordsKey).value_or(ArcRecords{})),
-      saved_records_(records_),
-      notices_(store, kNoticeKeys),
+      incarnation_(incarnation),
+      notices_(kNoticeKeys),
       flush_(scheduler) {
+  load();
+  flush_soon();
+}
+
+void DescriptorStore::load() {
+  auto past = stored<Past>(store_, kPastKey);
+  auto farewell = stored<Farewell>(store_, kFarewellKey);
+  auto records = stored<ArcRecords>(store_, kArcRecordsKey);
+  loaded_ = store_.readable();
+  if (!loaded_) return;
+  past_ = std::move(past).value_or(Past{});
+  farewell_ = std::move(farewell).value_or(Farewell{});
+  saved_records_ = records_ = std::move(records).value_or(ArcRecords{});
+  notices_.load(store_);
   auto& incarnations = past_.incarnations;
   if (!incarnations.empty()) saved_incarnation_ = incarnations.front();
-  incarnations.insert(incarnations.begin(), incarnation);
+  incarnations.insert(incarnations.begin(), incarnation_);
   incarnations.resize(std::min(incarnations.size(), kIncarnationsKept));
   recount();
   least_used_ = used_;
-  flush_soon();
+  // So that the next `tidy` looks at these records too.
+  oldest_ = oldest_derived_ = {};
 }
 
 std::uint64_t DescriptorStore::less_copies(std::uint64_t used, const Copies& copies) {
@@ -143,6 +155,7 @@ DescriptorStore::ArcRecord DescriptorStore::record(const wire::ArcName& arc,
 }
 
 void DescriptorStore::set_record(const ArcRecord& record) {
+  if (!loaded_) return;
   ArcRecord* found = find_record(records_, record.arc, record.seed);
   if (found != nullptr && *found == record) return;
   (found != nullptr ? *found : records_.emplace_back()) = record;
@@ -194,6 +207,7 @@ void DescriptorStore::flush_soon() {
 }
 
 void DescriptorStore::flush() {
+  if (!loaded_) load();
   Batch& batch =
       committing_.emplace(Batch{{}, std::exchange(waiting_, {}), used_, count_, copies_});
   if (may_have_expired_) add_expired(batch);
@@ -208,7 +222,7 @@ void DescriptorStore::flush() {
     batch.records = records_;
   }
   if (!failure_) batch.changes.merge(notices_.take_changes());
-  if (batch.changes.empty() && store_.readable()) return finish(std::nullopt);
+  if (batch.changes.empty() && readable()) return finish(std::nullopt);
   std::vector<Store::Change> changes;
   changes.reserve(batch.changes.size());
   for (auto& [key, value] : batch.changes) changes.push_back({key, std::move(value)});
@@ -285,7 +299,8 @@ void DescriptorStore::finish(const std::optional<std::string>& failure) {
   if (!failure_) failing_since_ = scheduler_.now();
   failure_ = failure;
   // After a failure only a new write or `tidy` tries again, so that a full disk is not spun on.
-  if (!waiting_.empty() ||
+  const bool has_just_opened = !loaded_ && store_.readable();
+  if (!waiting_.empty() || has_just_opened ||
       (!failure && (records_unsaved_ || may_have_expired_ || !notices_.saved())))
     flush_soon();
   const auto alive = lifetime_.watch();

@@ -56,7 +56,10 @@ class DescriptorStore {
   Held find(const wire::ArcName& arc, const BlindedKey& key);
   // In the order of their keys, while `visit` returns true.
   void scan(const wire::ArcName& arc, const BlindedKey& first, const Visitor& visit);
-  bool readable() const { return store_.readable(); }
+  bool readable() const { return loaded_ && store_.readable(); }
+  // Whether it has read what the disk remembers, which may open late. Until then its records and
+  // incarnations are unknown, which is not the same as blank, and no record can be set.
+  bool loaded() const { return loaded_; }
 
   // Only a service is refused for space, and only a seat can replace a descriptor by a twin.
   void write(std::vector<Item> items, Source source, Written done);
@@ -160,6 +163,7 @@ class DescriptorStore {
   };
 
   static std::uint64_t less_copies(std::uint64_t used, const Copies& copies);
+  void load();
   void recount();
   void flush_soon();
   void flush();
@@ -170,6 +174,8 @@ class DescriptorStore {
   Scheduler& scheduler_;
   Store& store_;
   const std::uint64_t limit_;
+  const Incarnation incarnation_;
+  bool loaded_ = false;
   std::uint64_t used_ = 0;
   std::size_t count_ = 0;
   Copies copies_;
@@ -178,7 +184,7 @@ class DescriptorStore {
   std::uint64_t least_used_ = 0;
   Past past_;
   std::optional<Incarnation> saved_incarnation_;
-  const Farewell farewell_;
+  Farewell farewell_;
   ArcRecords records_;
   ArcRecords saved_records_;
   Notices notices_;

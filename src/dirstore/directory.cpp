@@ -41,6 +41,7 @@ void Directory::review() {
   if (const RelayInfo* own = rings.view()->find(context_.id); own != nullptr && own->directory)
     descriptors_.probe_after(rings.calendar().removal_delay() / 2);
 
+  if (!descriptors_.loaded()) return;
   auto arcs = rings.arcs_of(context_.id);
   std::erase_if(arcs, std::not_fn(std::cref(sits_on_)));
   std::erase_if(seats_,

@@ -6,12 +6,15 @@
 
 namespace lh {
 
-Notices::Notices(Store& store, ByteSpan prefix) : prefix_(copy_of(prefix)) {
-  store.scan(prefix, [&](ByteSpan key, ByteSpan value) {
-    if (!std::ranges::equal(key.first(key.size() - 1), prefix)) return false;
+void Notices::load(Store& store) {
+  auto given = std::exchange(notices_, {});
+  unsaved_.clear();
+  store.scan(prefix_, [&](ByteSpan key, ByteSpan value) {
+    if (!std::ranges::equal(key.first(key.size() - 1), prefix_)) return false;
     if (auto notice = wire::decode<Notice>(value)) notices_[key.back()] = std::move(*notice);
     return true;
   });
+  for (auto& [place, notice] : given) add(std::move(notice));
 }
 
 const Notices::Notice* Notices::find(const wire::RingName& ring, const BlindedKey& key) const {

@@ -24,7 +24,9 @@ class Notices {
   using Changes = std::map<Bytes, std::optional<Bytes>>;
 
   // Each is stored under a key that begins with `prefix`.
-  Notices(Store& store, ByteSpan prefix);
+  explicit Notices(ByteSpan prefix) : prefix_(copy_of(prefix)) {}
+  // Adds those on the disk to any that it has been given meanwhile.
+  void load(Store& store);
 
   // Null if there is none. Good until the next change.
   const Notice* find(const wire::RingName& ring, const BlindedKey& key) const;

@@ -30,6 +30,7 @@ class MemoryStore final : public Store {
   bool readable() const override { return !disk_.unreadable; }
 
   void commit(std::vector<Change> changes, Committed done) override {
+    if (!readable()) return timer_.start(delay_, [done] { done("Read-only file system"); });
     timer_.start(delay_, [this, changes = std::move(changes), done = std::move(done)] {
       if (disk_.failing) return done("No space left on device");
       apply(changes, disk_.records);

@@ -137,10 +137,7 @@ TEST_F(Unacknowledged, ASeatThatShowsItLateStandsInForOneThatFallsSilent) {
 }
 
 TEST(Notices, AFloodOfThemTakesBoundedRoom) {
-  ManualScheduler scheduler;
-  Disk disk;
-  MemoryStore store(scheduler, disk, 1ms);
-  Notices notices(store, Bytes{0});
+  Notices notices(Bytes{0});
   Random random(1);
   BlindedKey last;
   for (std::size_t i = 0; i < 3 * Notices::kMost; ++i) {
