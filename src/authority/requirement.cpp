@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "authority/decide.h"
 #include "roster/classes.h"
 #include "roster/parameters.h"
 #include "roster/weights.h"
@@ -35,11 +36,33 @@ std::string_view pool_of(const RelayInfo& relay) {
   return relay.colour == Colour::kAmber ? "amber guards" : "blue guards";
 }
 
+// A requirement ends the old ways, so the new ones must have started by then.
+std::optional<std::string> out_of_order(const RosterState& state, const wire::SetParameter& set) {
+  const std::uint64_t time =
+      set.value == kSoon ? value_from(earliest_switch(state)) : set.value.value_or(kNever);
+  for (const NamedCapability& capability : own_capabilities()) {
+    const ParameterKey start = key_for(ParameterKey::kStart, capability.number);
+    const ParameterKey require = key_for(ParameterKey::kRequire, capability.number);
+    if (std::ranges::count(kDefaultStarts, start) == 0) continue;
+    const std::uint64_t starts = voted_value(state, start).value_or(kNever);
+    const std::uint64_t required = voted_value(state, require).value_or(kNever);
+    if ((set.key == require && time < starts) ||
+        (set.key == start && time > std::max(starts, required))) {
+      return fmt::format("{} cannot come before {}, and they are now {} and {}", name_of(require),
+                         name_of(start), format_value(require, required),
+                         format_value(start, starts));
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::optional<std::string> too_early(const RosterState& state, const wire::Motion& motion) {
   const auto* set = std::get_if<wire::SetParameter>(&motion);
-  const auto required = set != nullptr && set->value ? required_by(set->key) : std::nullopt;
+  if (set == nullptr) return std::nullopt;
+  if (auto why = out_of_order(state, *set)) return why;
+  const auto required = set->value ? required_by(set->key) : std::nullopt;
   if (!required) return std::nullopt;
   const std::vector<std::uint64_t> weights = drawing_weights(state);
   std::map<std::string_view, Pool> pools;

@@ -175,6 +175,28 @@ TEST_F(Requiring, LeavesATenthOfEachPoolBehind) {
   EXPECT_FALSE(waits());
 }
 
+TEST_F(Requiring, NeverComesBeforeTheStart) {
+  for (RelayInfo& relay : state_.relays) relay.capabilities.add(Capability::kSteady);
+  const ParameterKey require = key_for(ParameterKey::kRequire, Capability::kSteady);
+  const auto held = [this](ParameterKey key, std::uint64_t time) {
+    return too_early(state_, wire::SetParameter{key, time}).has_value();
+  };
+  const std::uint64_t start = value_from(state_.time + 168h);
+  EXPECT_TRUE(held(require, kSoon));
+  state_.voted = {{kStartOfSteady, start}};
+  EXPECT_TRUE(held(require, kSoon));
+  EXPECT_TRUE(held(require, start - 1));
+  EXPECT_FALSE(held(require, start));
+
+  state_.voted.push_back({require, start + 1});
+  EXPECT_FALSE(held(kStartOfSteady, start + 1));
+  EXPECT_TRUE(held(kStartOfSteady, start + 2));
+  EXPECT_TRUE(held(kStartOfSteady, kNever));
+  // Where they are out of order already, an earlier start is the cure.
+  state_.voted.back().value = kAtFounding;
+  EXPECT_FALSE(held(kStartOfSteady, kSoon));
+}
+
 TEST_F(Requiring, WaitsForTheWeightOfEachColour) {
   for (RelayInfo& relay : old(kBlue, 2)) relay.weight = 1900;
   EXPECT_TRUE(waits());
