@@ -105,9 +105,9 @@ bool Circuit::await_trunks() {
     abandon();
     return true;
   }
-  (*late)->await(lifetime_.guard([this](bool refused) {
+  (*late)->await(lifetime_.guard([this](std::optional<std::size_t> refuser) {
     start_step();
-    if (refused) on_refused();
+    if (refuser) on_refused(*refuser);
   }));
   return true;
 }
@@ -200,7 +200,7 @@ void Circuit::refused() {
   if (!steps_.front().own_choice()) return close();
   const std::size_t position = layers_.size();
   if (position < trunks_.size()) trunks_[position]->note_refusal();
-  if (refusal_is_shared()) {
+  if (refusal_is_shared(position)) {
     context_.strain.refused(path_[0], path_[std::min<std::size_t>(position, 1)],
                             context_.loop.now());
   }
@@ -220,7 +220,7 @@ void Circuit::refused() {
       std::holds_alternative<wire::Await>(steps_.front().role) ? close() : start_step();
     });
   }
-  on_refused();
+  on_refused(position);
 }
 
 // A fork is slow, and echoes show whether its pins are why.

@@ -112,8 +112,9 @@ class Circuit final : Channel::Owner {
   // It could not be built, or has broken. Nothing follows.
   Callback<> on_closed;
   // A hop of the origin's own choice had no time for its handshake. If the circuit is kept, it asks
-  // a guard or vanguard again a few times, and otherwise closes.
-  Callback<> on_refused;
+  // a guard or vanguard again a few times, and otherwise closes. It gets that hop's position, which
+  // is not `hops()` while the circuit still waits for its trunks.
+  Callback<std::size_t> on_refused;
   // The hop before that position says that it is late. One past the last hop, it is a point's host.
   // That is one relay's word, so it counts against nobody.
   Callback<std::size_t> on_late;
@@ -164,9 +165,9 @@ class Circuit final : Channel::Owner {
   bool strained() const {
     return !path_.empty() && context_.strain.behind(path_[0], context_.loop.now());
   }
-  // Inside `on_refused`: whether other circuits may be held back for it. At a client only the guard
+  // Whether other circuits may be held back for a refusal by that hop. At a client only the guard
   // has that say, or a later hop could delay one visit and look for the delay in another.
-  bool refusal_is_shared() const { return !context_.yields || layers_.empty(); }
+  bool refusal_is_shared(std::size_t position) const { return !context_.yields || position == 0; }
   // How long the handshakes that are left should take at most, with `more_hops` after them.
   Duration patience(std::size_t more_hops = 0) const;
   Time started_at() const { return started_at_; }

@@ -223,7 +223,7 @@ bool StemPool::start_one() {
   circuit.on_reply = [this, entry](ByteSpan /*reply*/) { finished(entry); };
   circuit.on_message = [this, entry](ByteSpan /*illegal*/) { failed(entry); };
   circuit.on_closed = [this, entry] { failed(entry); };
-  circuit.on_refused = [this, entry] { refused(entry); };
+  circuit.on_refused = [this, entry](std::size_t position) { refused(entry, position); };
   // Even if it were finished, whatever took it would cross a slow relay.
   circuit.on_late = [this, entry](std::size_t /*position*/) {
     if (context_.hedger.allow()) failed(entry);
@@ -276,9 +276,9 @@ void StemPool::failed(List::iterator entry) {
   if (ready_.empty()) set_works(false);
 }
 
-void StemPool::refused(List::iterator entry) {
+void StemPool::refused(List::iterator entry, std::size_t position) {
   if (!entry->stem.circuit->strained()) return failed(entry);
-  if (!entry->stem.circuit->refusal_is_shared()) return;
+  if (!entry->stem.circuit->refusal_is_shared(position)) return;
   entry->list->erase(entry);
   short_until_ = context_.loop.now() + kShortFor;
   if (!rest_.running()) rest_.start(draw_rest(), [this] { refill_when_free(); });

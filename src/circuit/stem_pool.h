@@ -83,7 +83,7 @@ class StemPool {
   void finished(List::iterator entry);
   void overdue(List::iterator entry);
   void failed(List::iterator entry);
-  void refused(List::iterator entry);
+  void refused(List::iterator entry, std::size_t position);
   Duration draw_rest();
   void set_works(bool works);
   static Stem hand_over(List::iterator entry);

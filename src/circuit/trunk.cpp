@@ -37,12 +37,12 @@ Trunk::Trunk(CircuitContext& context, const TrunkPath& before, const RelayInfo& 
   };
   circuit_->on_reply = [this](ByteSpan /*reply*/) {
     timer_.start(context_.random.between(kShortestLife, kLongestLife), [this] { retire(); });
-    tell(false);
+    tell(std::nullopt);
   };
   circuit_->on_message = [this](ByteSpan message) { hear_echo(message); };
-  circuit_->on_refused = [this] {
+  circuit_->on_refused = [this](std::size_t position) {
     may_be_rejected_ = false;
-    tell(true);
+    tell(position);
   };
   circuit_->on_closed = [this] { end(); };
   circuit_->extend(relay.id, relay.handshake_key, wire::KeepTrunk{});
@@ -73,7 +73,7 @@ void Trunk::measure() {
 
 bool Trunk::time_queue(std::function<void(Duration)> then) {
   if (!ready()) {
-    if (!ended_) await(lifetime_.guard([=, this](bool /*refused*/) { time_queue(then); }));
+    if (!ended_) await(lifetime_.guard([=, this](auto /*refuser*/) { time_queue(then); }));
     return true;
   }
   send_echo(context_.loop.now(), {}, std::move(then));
@@ -111,7 +111,7 @@ bool Trunk::holds_back() const {
 void Trunk::ask_for_terms(std::optional<wire::Luck> begun, Task then) {
   if (ended_) return;
   if (!ready()) {
-    return await(lifetime_.guard([=, this](bool /*refused*/) { ask_for_terms(begun, then); }));
+    return await(lifetime_.guard([=, this](auto /*refuser*/) { ask_for_terms(begun, then); }));
   }
   askers_.push_back(std::move(then));
   const Time now = context_.loop.now();
@@ -156,9 +156,9 @@ void Trunk::hear_echo(ByteSpan message) {
   timed(std::max(told_at_ - sent - distance, Duration{}));
 }
 
-void Trunk::tell(bool refused) {
+void Trunk::tell(std::optional<std::size_t> refuser) {
   const auto self = shared_from_this();
-  for (const auto& then : std::exchange(waiting_, {})) then(refused);
+  for (const auto& then : std::exchange(waiting_, {})) then(refuser);
 }
 
 void Trunk::retire() {
@@ -173,7 +173,7 @@ void Trunk::end() {
       path().size() == 1 && !ready() && may_be_rejected_ && context_.links.round_trip(path()[0]);
   chain_.reset();
   retire();
-  tell(false);
+  tell(std::nullopt);
   if (purse_) {
     purse_->set_terms({});
     purse_->hold(false);

@@ -30,7 +30,8 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
   Callback<> on_retired;
 
   // While it is being built. Runs once, when it is ready, has ended or has been refused.
-  void await(std::function<void(bool refused)> then) { waiting_.push_back(std::move(then)); }
+  using Waiter = std::function<void(std::optional<std::size_t> refuser)>;
+  void await(Waiter then) { waiting_.push_back(std::move(then)); }
   // Once it is ready. Takes the next step, so the fork must be queued before any other is made.
   std::pair<wire::ForkStep, ForkKeys> take_step();
 
@@ -77,7 +78,7 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
   void send_echo(Time begun, ByteSpan message, std::function<void(Duration)> then = {});
   void hear_echo(ByteSpan message);
   void learn_from(const wire::Echo& echo, Time begun, Time sent);
-  void tell(bool refused);
+  void tell(std::optional<std::size_t> refuser);
   void retire();
   void end();
 
@@ -85,7 +86,7 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
   const std::unique_ptr<Circuit> circuit_;
   std::optional<ForkChain> chain_;
   std::optional<Purse> purse_;
-  std::vector<std::function<void(bool)>> waiting_;
+  std::vector<Waiter> waiting_;
   wire::Terms terms_;
   Time told_at_ = Time::min();
   std::vector<Task> askers_;

@@ -133,8 +133,8 @@ void VanguardWatch::build(const PinHop& pair, Probe& probe) {
   };
   probe.circuit->on_closed = [this, pair] { closed(pair); };
   // A vanguard that says it has no time has been reached.
-  probe.circuit->on_refused = [this, pair, &probe] {
-    if (probe.circuit->hops() == 0) return;
+  probe.circuit->on_refused = [this, pair, &probe](std::size_t position) {
+    if (position == 0) return;
     probe.circuit.reset();
     answered(pair);
   };

@@ -45,7 +45,9 @@ TEST_F(RefusalTest, APinnedHopThatRefusesIsAskedAgainWithTheSameHandshakeAndIsNo
     refused_.clear();
     refuse(relay, 2);
     Watched stem(build({0, 1, 2}, wire::Forward{}));
-    stem.circuit->on_refused = [&] { EXPECT_TRUE(relay > 0 || strained()); };
+    stem.circuit->on_refused = [&](std::size_t /*position*/) {
+      EXPECT_TRUE(relay > 0 || strained());
+    };
     EXPECT_TRUE(answers(stem));
     ASSERT_EQ(refused_.size(), 2);
     EXPECT_EQ(refused_[0], refused_[1]);
@@ -60,7 +62,7 @@ TEST_F(RefusalTest, AForkThatAPinnedHopRefusesIsSentAgainUnderANewStep) {
     refuse(relay, 2);
     Watched stem(build({0, 1, 2}, wire::Forward{}));
     std::vector<std::size_t> refusers;
-    stem.circuit->on_refused = [&] { refusers.push_back(stem.circuit->hops()); };
+    stem.circuit->on_refused = [&](std::size_t position) { refusers.push_back(position); };
     EXPECT_TRUE(answers(stem));
     EXPECT_EQ(refusers, std::vector<std::size_t>(2, relay));
     const auto step = [this](std::size_t which) {
@@ -80,7 +82,7 @@ TEST_F(RefusalTest, AGuardThatRefusesAForkAndPassesItOnLeavesNoMarkAtALaterHop) 
     refuse(0, 1);
     Watched watched(build({0, 1, 2}, role));
     std::optional<Conversation> passed_on;
-    watched.circuit->on_refused = [&] {
+    watched.circuit->on_refused = [&](std::size_t /*position*/) {
       if (passed_on) return;
       passed_on.emplace(links_.open(nodes_[0]->peer, Topic::kCircuit), kMostHopMessage);
       passed_on->send(refused_.at(0));
@@ -125,7 +127,7 @@ TEST_F(RefusalTest, ALaterHopCannotSignalByHowOftenItRefuses) {
 TEST_F(RefusalTest, ARelayThatTheOtherSideNamedCannotMakeAnOriginBackOff) {
   refuse(3, 1000);
   Watched join(build({0, 1, 2, 3}, wire::Join{}));
-  join.circuit->on_refused = [] { ADD_FAILURE(); };
+  join.circuit->on_refused = [](std::size_t /*position*/) { ADD_FAILURE(); };
   EXPECT_FALSE(answers(join));
   EXPECT_EQ(refused_.size(), 1);
 }
@@ -246,6 +248,20 @@ TEST_F(RefusalTest, NorDoesOneMakeItsPoolShort) {
     return builds_ > 3 || pool.is_short();
   }));
   EXPECT_FALSE(pool.is_short());
+}
+
+TEST_F(RefusalTest, NorDoesAVanguardThatRefusesItsTrunk) {
+  context_.yields = true;
+  refuse(1, 2);
+  Random random(1);
+  StemPool pool(context_, random, 3, stems());
+  pool.review();
+  ASSERT_TRUE(run_until(loop_, [&] {
+    context_.strain.hold(nodes_[0]->peer.id, loop_.now(), 1h);
+    return pool.ready() > 0 || pool.is_short();
+  }));
+  EXPECT_FALSE(pool.is_short());
+  EXPECT_EQ(refused_.size(), 2);
 }
 
 }  // namespace
