@@ -5,12 +5,15 @@ import gzip
 import json
 import os
 import shlex
+import socket
 import ssl
 import subprocess
 import tempfile
 import threading
+from functools import partial
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
+from socketserver import BaseRequestHandler, UDPServer
 from types import SimpleNamespace
 
 import pytest
@@ -44,6 +47,13 @@ PAGES = {
         json.dumps({"image": f"{WWW}/listed.gif"}).replace("/", r"\/"),
     ),
 }
+DATA = json.dumps([f"{WWW}/story/{number}" for number in range(5000)])
+OTHERS = [f"{WWW}.uk/x", "//example.org-news.test/", f"https://archive.test/2020/{WWW}/story"]
+FILES = {
+    "www.example.org/data.json": ("application/json", DATA),
+    "www.example.org/data.bin": ("application/octet-stream", DATA),
+    "www.example.org/feed": ("text/xml", " ".join([WWW, *OTHERS])),
+}
 IMAGES = {f"www.example.org/{name}.gif" for name in ("apex", "plain", "listed")}
 HEADERS = {
     "Access-Control-Allow-Origin": WWW,
@@ -69,8 +79,17 @@ class OrdinarySite(BaseHTTPRequestHandler):
     def do_GET(self):
         place = self.headers["Host"] + self.path
         self.server.seen[place] = self.headers.get("Cookie")
-        kind, text = PAGES.get(place, ("image/gif", None))
-        self.answer(200, {"Content-Type": kind}, text.encode() if text else DOT)
+        kind, text = (PAGES | FILES).get(place, ("image/gif", None))
+        headers, body = {"Content-Type": kind}, text.encode() if text else DOT
+        if wanted := self.headers["Range"]:
+            first = int(wanted.removeprefix("bytes=").removesuffix("-"))
+            headers["Content-Range"] = f"bytes {first}-{len(body) - 1}/{len(body)}"
+            return self.answer(206, headers, body[first:])
+        self.answer(200, headers, body)
+
+    def do_PUT(self):
+        size = len(self.rfile.read(int(self.headers["Content-Length"])))
+        self.answer(200, {"Partners": "x" * 20_000}, b"%d" % size)
 
     def do_POST(self):
         if (self.headers["Origin"], self.headers["Referer"]) != (WWW, WWW + "/"):
@@ -82,6 +101,24 @@ class OrdinarySite(BaseHTTPRequestHandler):
         pass
 
 
+class NameServer(BaseRequestHandler):
+    """It finds every name at the server's `found`, for a second."""
+
+    def handle(self):
+        query, port = self.request
+        end = query.index(0, 12) + 5
+        wanted = query[end - 3] == 1
+        record = b"\xc0\x0c\0\1\0\1\0\0\0\1\0\4" + socket.inet_aton(self.server.found)
+        head = query[:2] + b"\x81\x80\0\1\0" + bytes([wanted]) + bytes(4)
+        port.sendto(head + query[12:end] + record * wanted, self.client_address)
+
+
+def serve(lab, server):
+    threading.Thread(target=lab.enter_context(server).serve_forever, daemon=True).start()
+    lab.callback(server.shutdown)
+    return server
+
+
 @pytest.fixture(scope="module")
 def mirror(tmp_path_factory, network):
     with Lab(tmp_path_factory.mktemp("mirror")) as lab:
@@ -89,25 +126,31 @@ def mirror(tmp_path_factory, network):
         root.chmod(0o755)
         (root / "run").mkdir()
         make = "openssl req -x509 -newkey ed25519 -nodes -keyout key -out cert -subj /CN=example"
-        names = "subjectAltName=DNS:*.example.org"
-        subprocess.run([*make.split(), "-addext", names], cwd=root, check=True, capture_output=True)
+        make += " -addext subjectAltName=DNS:*.example.org"
+        subprocess.run(make.split(), cwd=root, check=True, capture_output=True)
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
         context.load_cert_chain(root / "cert", root / "key")
-        site = lab.enter_context(ThreadingHTTPServer(("127.0.0.1", 0), OrdinarySite))
-        site.socket, site.seen = context.wrap_socket(site.socket, server_side=True), {}
-        threading.Thread(target=site.serve_forever, daemon=True).start()
-        lab.callback(site.shutdown)
+
+        def start_site(address, port):
+            site = ThreadingHTTPServer((address, port), OrdinarySite)
+            site.socket, site.seen = context.wrap_socket(site.socket, server_side=True), {}
+            names.found = address
+            return serve(lab, site)
+
+        names = serve(lab, UDPServer(("127.0.0.1", 0), NameServer))
+        site = start_site("127.0.0.1", 0)
 
         words = {"/etc/ssl/certs/ca-certificates.crt": root / "cert"}
         words |= {path: f"{root}{path}" for path in ("/etc/", "/run/")}
-        for name in ("www", "static"):
-            words[f"{name}.example.org:443"] = f"127.0.0.1:{site.server_port}"
+        words["https://$site;"] = f"https://$site:{site.server_port};"
+        words["resolver 127.0.0.1"] = f"resolver 127.0.0.1:{names.server_address[1]}"
         guide = Guide("mirror.md", root, words)
         start_nginx(lab, root, guide.write("nginx"), "mirror")
         command = [*shlex.split(guide.take("The host"))[1:], "--network", network.file]
         host = lab.own(Host(lab.folder("host"), command))
         assert not guide.untaken()
-        yield SimpleNamespace(address=host.address, seen=site.seen)
+        move = partial(start_site, port=site.server_port)
+        yield SimpleNamespace(address=host.address, seen=site.seen, names=names, move=move)
 
 
 def assert_logs_in(mirror):
@@ -151,3 +194,33 @@ def test_another_sites_form_stays_another_sites(client, mirror):
 
     assert status(f"http://{mirror.address}") == b"303"
     assert status(f"http://{mirror.address}.other.lantern") == b"403"
+
+
+@pytest.mark.parametrize("name", ["data.json", "data.bin"])
+def test_a_resumed_download_is_whole_or_fails(lab, client, mirror, name):
+    whole, part = client.get(mirror.address, f"/{name}"), lab.folder("reader") / name
+    part.write_bytes(whole[:50_000])
+    resumed = client.curl(f"http://{mirror.address}/{name}", "--fail", "-C", "-", "-o", part)
+    assert part.read_bytes() == (whole[:50_000] if resumed.returncode else whole)
+    assert resumed.returncode == 0 or whole != DATA.encode()
+
+
+def test_links_to_other_sites_stay_as_they_are(client, mirror):
+    links = client.get(mirror.address, "/feed").decode().split()
+    assert links == [f"http://{mirror.address}", *OTHERS]
+
+
+def test_a_large_upload_and_a_large_head_pass(lab, client, mirror):
+    photo = lab.folder("reader") / "photo"
+    photo.write_bytes(bytes(2_000_000))
+    assert client.get(mirror.address, "/photo", "-T", photo) == b"2000000"
+
+
+def test_it_follows_the_site_to_a_new_address(client, mirror):
+    moved = mirror.move("127.0.0.2")
+    try:
+        eventually(lambda: client.get(mirror.address) and moved.seen, "a request at the new one")
+    finally:
+        mirror.names.found = "127.0.0.1"
+    mirror.seen.clear()
+    eventually(lambda: client.get(mirror.address) and mirror.seen, "a request at the old one")
