@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
+#include "base/log.h"
 #include "cli/commands.h"
 #include "config/bandwidth.h"
 #include "crypto/address.h"
@@ -14,6 +15,7 @@
 #include "daemon/serve_control.h"
 #include "daemon/sleep.h"
 #include "drop/inbox.h"
+#include "drop/incoming_file.h"
 #include "drop/server.h"
 #include "drop/shared_files.h"
 
@@ -56,6 +58,10 @@ int serve_site(const Arguments& arguments, const std::string& role, const drop::
       arguments["state"].fail("this folder keeps an address; add --keep-address, or name another");
     }
   }
+  ServiceConfig service{.name = role, .precedence = read_precedence(arguments, arguments)};
+  if (const Setting* address = arguments.find("address")) service.address = read_address(*address);
+  if (!lasting && (service.address || service.precedence != Precedence::kNewcomer))
+    throw UsageError("--address, --standby and --take-over go with --keep-address");
   Host::Options options;
   options.new_addresses = !lasting;
   options.pin_third_hop = arguments.flag("pin-third-hop");
@@ -65,15 +71,12 @@ int serve_site(const Arguments& arguments, const std::string& role, const drop::
   Daemon daemon(arguments, role);
   node::Node node(daemon.loop(), daemon.state(), settings);
   drop::Server server(daemon.loop(), make_site(daemon));
-  ServiceConfig service;
-  service.name = role;
   service.ports[kHttpPort].built_in = [&server](const auto& alias, const auto& /*client*/) {
     return server.connect(alias);
   };
   if (lasting) options.services = {service};
   Host& host = node.start_host(daemon.state(), options);
   if (lasting) {
-    daemon.watch_disk();
     daemon.reload = [&](const DiskDone& done) {
       arguments.reread({});
       host.reload(options.services, done);
@@ -86,8 +89,8 @@ int serve_site(const Arguments& arguments, const std::string& role, const drop::
   answer_rejoin(daemon.control(), host);
   answer_network_status(daemon.control(), host.origin());
   answer_sleep(daemon, node);
-  host.on_reachable = [&](const std::string& /*name*/, const ServiceKey& key) {
-    daemon.print(fmt::format("http://{}/", format_address(key)));
+  host.on_reachable = [&](const std::string& name, const ServiceKey& key) {
+    if (!note_retirement(host, name)) daemon.print(fmt::format("http://{}/", format_address(key)));
   };
   const ProgressLine line(daemon.loop(), progress);
   daemon.drain = [&](bool hurried, const Task& stop) {
@@ -118,8 +121,13 @@ int receive(const Arguments& arguments) {
   }
   drop::Progress progress;
   return serve_site(arguments, "receive", progress, [&](Daemon& daemon) {
+    daemon.watch_disk([folder] { drop::check_folder(folder); });
     const auto print = [&daemon](const Path& path) { daemon.print(path.string()); };
-    return drop::Inbox{folder, arguments["title"].text(), most_bytes, progress, print};
+    // A log would keep the time of a source's visit after the tip has been erased.
+    const auto show = [](std::string_view why) {
+      if (isatty(STDERR_FILENO) != 0) log::warning("{}", why);
+    };
+    return drop::Inbox{folder, arguments["title"].text(), most_bytes, progress, print, show};
   });
 }
 
@@ -156,6 +164,9 @@ Command receive_command() {
                   {"max-size", "SIZE", "The most that one upload may hold", Option::kValue, "20GB"},
                   {"keep-address", "", "Store the key, and have the same address at every start",
                    Option::kSwitch},
+                  {"address", "ADDRESS", "Refuse to start unless the stored key has this address"},
+                  standby_option(),
+                  take_over_option(),
                   {"title", "TEXT", "The page's heading", Option::kValue,
                    "Send a message or files"},
                   host_bandwidth_option(),

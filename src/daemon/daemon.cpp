@@ -88,7 +88,12 @@ void Daemon::give_up(std::string why) {
 
 void Daemon::print(std::string_view line) { output_.write(fmt::format("{}\n", line)); }
 
-void Daemon::watch_disk() { disk_.emplace(loop_, state_.rewrite_version()); }
+void Daemon::watch_disk(Task also) {
+  disk_.emplace(loop_, [write = state_.rewrite_version(), also = std::move(also)] {
+    write();
+    also();
+  });
+}
 
 void Daemon::end_with_terminal() {
   on_hang_up_ = [this, ignored = is_ignored(kHangUp)] {

@@ -51,7 +51,8 @@ class Daemon {
   // A line on standard output. Like the log, it never waits for a reader.
   void print(std::string_view line);
   // From now on `status` also tries the disk, for a daemon that seldom writes of its own accord.
-  void watch_disk();
+  // `also` is a further check for the disk's thread, which throws Error if it fails.
+  void watch_disk(Task also = [] {});
   // From now on SIGHUP stops it, as any command in a terminal that is closed, unless under nohup.
   void end_with_terminal();
   // What `status` answers, with the disk as it last was. Only while `run` lasts.

@@ -103,15 +103,14 @@ ServiceConfig read_options(const Setting& table, std::string name, bool shared) 
   return config;
 }
 
-// A service's own `standby` overrides the host's.
+}  // namespace
+
 Precedence read_precedence(const Setting& arguments, const Setting& service) {
   const bool standby = (service.find("standby") != nullptr ? service : arguments).flag("standby");
   if (!arguments.flag("take-over")) return standby ? Precedence::kStandby : Precedence::kNewcomer;
   if (standby) arguments["take-over"].fail("a standby cannot take over; give one or the other");
   return Precedence::kTakeOver;
 }
-
-}  // namespace
 
 std::string read_name(const Setting& setting) {
   if (!is_service_name(setting.word()))
@@ -157,6 +156,17 @@ Option max_dials_option() {
 
 Option shared_option() {
   return {"shared", "", "Serve beside every other host that has the same keys and says so too",
+          Option::kSwitch};
+}
+
+Option standby_option() {
+  return {"standby", "", "Give way to any other host with the same keys, even a later one",
+          Option::kSwitch};
+}
+
+Option take_over_option() {
+  return {"take-over", "",
+          "Serve even if another host with the same keys does, and have that one stand by",
           Option::kSwitch};
 }
 

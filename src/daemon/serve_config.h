@@ -19,9 +19,13 @@ Ports read_port_flags(const Setting& arguments);
 Option health_option();
 Option max_dials_option();
 Option shared_option();
+Option standby_option();
+Option take_over_option();
 Option pin_third_hop_option();
 Option host_bandwidth_option();
 Option early_data_option();
+// A service's own `standby` overrides the host's.
+Precedence read_precedence(const Setting& arguments, const Setting& service);
 // Of a service or a client.
 std::string read_name(const Setting& setting);
 ServiceKey read_address(const Setting& setting);

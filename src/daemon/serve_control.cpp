@@ -194,10 +194,15 @@ void HostControl::finish_adding(const ServiceConfig& config, const Json& request
   reply.on_hangup(added.lifetime.guard([this, name] { end(name, "failed", "its program left"); }));
 }
 
+bool note_retirement(Host& host, const std::string& name) {
+  const bool retired = host.require(name).identity().terms().retirement.has_value();
+  if (retired) log::info("service '{}' has published its retirement", name);
+  return retired;
+}
+
 bool HostControl::reached(const std::string& name) {
   const auto added = added_.find(name);
-  const bool retired = host_.require(name).identity().terms().retirement.has_value();
-  if (retired) log::info("service '{}' has published its retirement", name);
+  const bool retired = note_retirement(host_, name);
   if (added == added_.end()) return retired;
   if (retired) added->second.answer["retired"] = true;
   added->second.limit.stop();

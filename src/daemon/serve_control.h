@@ -12,6 +12,10 @@ namespace lh {
 // Answers `rejoin`, for any daemon that hosts.
 void answer_rejoin(ControlServer& server, Host& host);
 
+// For a service that has become reachable. If all that it offers is its retirement, this logs that
+// and returns true, and its address must not be printed.
+bool note_retirement(Host& host, const std::string& name);
+
 // Answers a host's requests on the control socket: see docs/guides/developer.md.
 class HostControl {
  public:

@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 
-#include "base/log.h"
 #include "crypto/secret.h"
 #include "crypto/text.h"
 #include "drop/form.h"
@@ -20,6 +19,7 @@ constexpr std::size_t kMostFiles = 1000;
 constexpr std::uint64_t kMostFraming = kMostFiles * 1024;
 // RFC 2046's. Each piece of a body costs as much work as the boundary is long.
 constexpr std::size_t kLongestBoundary = 70;
+constexpr std::string_view kMessageName = "message.txt";
 
 struct Refusal {
   unsigned status;
@@ -46,6 +46,17 @@ void check_plain(const HttpMessage& message) {
 
 std::string ticket_in(const std::string& path) {
   return path.starts_with(kTicketPath) ? path.substr(kTicketPath.size()) : "";
+}
+
+// Only a message is sure to be plain text, so no file may have its form of name, even as a copy.
+std::string unlike_a_message(std::string name) {
+  constexpr std::string_view kMark = "-message";
+  for (std::size_t at = 0; (at = lower_case(name).find(kMark, at)) != std::string::npos; ++at) {
+    const std::string rest = lower_case(name.substr(at + kMark.size()));
+    if (rest == ".txt" || (rest.starts_with(" (") && rest.ends_with(").txt")))
+      name.insert(++at, "file_");
+  }
+  return name;
 }
 
 // The message and files of one request.
@@ -147,19 +158,19 @@ class Upload {
   }
   void end() {
     if (const auto message = std::exchange(message_, std::nullopt)) keep_message(*message);
-    if (file_) keep(*file_, name_);
+    if (file_) keep(*file_, unlike_a_message(tag_ + name_), name_);
   }
   void keep_message(std::string_view message) {
     if (trimmed(message).empty()) return;
     const auto text = plain_text(message);
     if (!text) throw Refusal{415, "The message is not UTF-8 text", "Send it as a file."};
     if (tag_.empty()) tag_ = to_hex(ByteSpan(Secret::generate().bytes).first(4)) + "-";
-    IncomingFile& file = begin("message.txt");
+    IncomingFile& file = begin({});
     file.write(bytes_of(*text));
-    keep(file, "Your message");
+    keep(file, tag_ + std::string(kMessageName), "Your message");
   }
-  void keep(IncomingFile& file, std::string_view shown) {
-    inbox_.on_received(file.keep(tag_ + name_));
+  void keep(IncomingFile& file, const std::string& name, std::string_view shown) {
+    inbox_.on_received(file.keep(name));
     rows_ += fmt::format("<tr><td>{}<td>{}\n", escaped(shown), format_size(file.size()));
     file_.reset();
     ++count_;
@@ -184,15 +195,15 @@ void receive(const Inbox& inbox, Exchange& exchange) {
   try {
     upload->read(exchange);
   } catch (const Exchange::Cut&) {
-    if (upload->in_a_file()) log::warning("an upload was cut, and its last file is deleted");
+    if (upload->in_a_file()) inbox.on_failed("an upload was cut, and its last file is deleted");
     throw;
   } catch (const Refusal& why) {
     refusal = why;
   } catch (const DiskFull& error) {
-    log::warning("{}", error.what());
+    inbox.on_failed(error.what());
     refusal = {507, "The upload could not be stored", "The receiver has no room for it now."};
   } catch (const std::runtime_error& error) {
-    log::warning("{}", error.what());
+    inbox.on_failed(error.what());
     refusal = {500, "The upload could not be stored", "The receiver cannot write to its folder."};
   }
   const std::string kept = upload->table();

@@ -16,6 +16,8 @@ struct Inbox {
   Progress& progress;
   // A file is whole and on the disk. Any thread calls it.
   std::function<void(const Path&)> on_received;
+  // An upload was cut, or could not be stored. Any thread calls it.
+  std::function<void(std::string_view why)> on_failed;
 
   void operator()(Exchange& exchange) const;
 };

@@ -11,6 +11,7 @@
 #include "base/naming.h"
 #include "crypto/secret.h"
 #include "crypto/text.h"
+#include "drop/message.h"
 
 namespace lh::drop {
 namespace {
@@ -85,7 +86,25 @@ std::uint64_t available_memory() {
   return kibibytes << 10U;
 }
 
+void check_room(const FileDescriptor& folder, std::size_t bytes, std::uint64_t files) {
+  struct statvfs disk {};
+  if (fstatvfs(folder.get(), &disk) != 0) fail("store");
+  // Some file systems have no table of files, and count none.
+  const bool has_files = disk.f_files == 0 || disk.f_favail >= files;
+  // One that counts no blocks may be all of memory, as ramfs is.
+  const std::uint64_t room =
+      disk.f_blocks == 0 ? available_memory() : std::uint64_t{disk.f_bavail} * disk.f_frsize;
+  if (has_files && room >= kSpareBytes + bytes) return;
+  throw DiskFull("uploads are refused, since the disk is nearly full");
+}
+
 }  // namespace
+
+void check_folder(const Path& folder) {
+  const FileDescriptor opened = open_folder(folder);
+  if (faccessat(opened.get(), ".", W_OK | X_OK, 0) != 0) fail("begin");
+  check_room(opened, kLongestMessage, kSpareFiles);
+}
 
 std::string safe_name(std::string_view given) {
   given = given.substr(0, given.find_last_not_of("/\\") + 1);
@@ -100,7 +119,7 @@ IncomingFile::IncomingFile(const Path& folder)
     : path_(folder),
       folder_(open_folder(folder)),
       temporary_(".incomplete-" + to_hex(ByteSpan(Secret::generate().bytes).first(8))) {
-  check_room(0, kSpareFiles);
+  check_room(folder_, 0, kSpareFiles);
   file_ = FileDescriptor(
       openat(folder_.get(), temporary_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
   if (!file_) fail("begin");
@@ -110,21 +129,9 @@ IncomingFile::~IncomingFile() {
   if (!temporary_.empty()) unlinkat(folder_.get(), temporary_.c_str(), 0);
 }
 
-// Only for bytes that have come: refusing a stated length would let anyone measure the disk.
-void IncomingFile::check_room(std::size_t bytes, std::uint64_t files) const {
-  struct statvfs disk {};
-  if (fstatvfs(folder_.get(), &disk) != 0) fail("store");
-  // Some file systems have no table of files, and count none.
-  const bool has_files = disk.f_files == 0 || disk.f_favail >= files;
-  // One that counts no blocks may be all of memory, as ramfs is.
-  const std::uint64_t room =
-      disk.f_blocks == 0 ? available_memory() : std::uint64_t{disk.f_bavail} * disk.f_frsize;
-  if (has_files && room >= kSpareBytes + bytes) return;
-  throw DiskFull("an upload was refused, since the disk is nearly full");
-}
-
 void IncomingFile::write(ByteSpan bytes) {
-  check_room(bytes.size(), 0);
+  // Only for bytes that have come: refusing a stated length would let anyone measure the disk.
+  check_room(folder_, bytes.size(), 0);
   size_ += bytes.size();
   while (!bytes.empty()) {
     const ssize_t size = ::write(file_.get(), bytes.data(), bytes.size());

@@ -14,6 +14,9 @@ struct DiskFull : Error {
   using Error::Error;
 };
 
+// Throws as IncomingFile would, unless a message could be stored there now. It writes nothing.
+void check_folder(const Path& folder);
+
 // A file that is being uploaded. Until `keep` it is hidden, under a name that says so, and
 // destroying it deletes it. Everything throws DiskFull, or Error if the disk fails.
 class IncomingFile {
@@ -29,8 +32,6 @@ class IncomingFile {
   Path keep(const std::string& name);
 
  private:
-  void check_room(std::size_t bytes, std::uint64_t files) const;
-
   Path path_;
   // The folder may be renamed while the file is in it.
   FileDescriptor folder_;

@@ -5,13 +5,16 @@ import os
 import re
 import shutil
 import signal
+from pathlib import Path
 from urllib.parse import urlsplit
 
 import pytest
 from daemon.test_failed_writes import failing
 from harness import eventually, read_all, run
 from harness.chromium import Chromium
-from harness.drops import start, status_of
+from harness.daemons import Daemon
+from harness.drops import after, start, status_of
+from harness.scenarios import needs_namespaces
 
 MESSAGE = "<script>alert(1)</script>\nمرحبا \x1b[2J"
 STORED = "<script>alert(1)</script>\nمرحبا ␛[2J\n"
@@ -54,6 +57,107 @@ def test_a_message_that_the_disk_refuses_has_not_arrived(lab, network, client, i
     daemon, address = start(lab, network, inbox, "receive", inbox, prefix=prefix)
     assert status_of(client, address, "/", "-F", "message=a tip") == 500
     assert not os.listdir(inbox) and len(daemon.lines()) == 1
+
+
+@pytest.mark.parametrize(
+    "name", ["3fa9c2d1-message.txt", "3fa9c2d1-MESSAGE (2).TXT", "message.txt", "message (2).txt"]
+)
+def test_no_file_passes_for_a_message(lab, network, client, inbox, name):
+    _, address = start(lab, network, inbox, "receive", inbox)
+    file = lab.folder("sender") / name
+    file.write_text(MESSAGE)
+    client.get(address, "/", "-F", f"f=@{file}")
+    client.get(address, "/", "-F", "message=a tip", "-F", f"f=@{file}")
+    messages = [it for it in inbox.iterdir() if "-message" in it.name.lower()]
+    assert [it.read_text() for it in messages] == ["a tip\n"] and len(os.listdir(inbox)) == 3
+
+
+def test_the_log_has_nothing_of_a_visit(lab, network, client, inbox):
+    daemon, address = start(lab, network, inbox, "receive", inbox, "--max-size", "1MB")
+    with client.connect(address) as stream:
+        stream.sendall(b"PUT /leak HTTP/1.1\r\nContent-Length: 9\r\n\r\npart")
+        eventually(lambda: os.listdir(inbox), "the upload to begin")
+    eventually(lambda: not os.listdir(inbox), "the upload to be deleted")
+    inbox.rename(aside := inbox.with_name("aside"))
+    assert status_of(client, address, "/", "-F", "message=a tip") == 500
+    aside.rename(inbox)
+    daemon.stop()
+    assert "upload" not in daemon.log.read_text()
+
+
+@needs_namespaces
+def test_a_drop_that_can_take_no_tip_is_unhealthy(lab, network, client, inbox):
+    mount = after(f"mount -t tmpfs -o size=260m tmpfs {inbox} && mkdir {inbox}/tips")
+    daemon, address = start(lab, network, inbox, "receive", inbox / "tips", prefix=mount)
+    disk = Path(f"/proc/{daemon.pid}/root{inbox}")
+
+    def trouble():
+        return daemon.status().get("trouble") or ""
+
+    eventually(lambda: daemon.status()["healthy"])
+    (disk / "other").write_bytes(bytes(5 << 20))
+    assert status_of(client, address, "/", "-F", "message=a tip") == 507
+    eventually(lambda: "nearly full" in trouble())
+    run("status", "--check", "--state", daemon.state, status=1)
+    (disk / "other").unlink()
+    eventually(lambda: daemon.status()["healthy"])
+    (disk / "tips").rename(disk / "read")
+    eventually(lambda: "cannot open the folder" in trouble())
+
+
+def test_a_drop_takes_its_tips_back_from_a_copy_and_keeps_them_from_a_standby(lab, network, inbox):
+    real, address = start(lab, network, inbox, "receive", inbox, "--keep-address")
+    other, folder = lab.folder("other"), lab.folder("copy")
+    (folder / "state").mkdir(mode=0o700)
+    shutil.copytree(real.state / "keys", folder / "state/keys")
+    real.stop()
+    words = ["receive", other, "--keep-address", "--network", network.file]
+    copy = lab.own(Daemon(folder, words))
+
+    def tips_go_to(daemon, its_inbox, rival):
+        eventually(lambda: rival.status()["services"][0].get("standing_by"), "it to stand by")
+        eventually(lambda: daemon.status()["services"][0]["reachable"])
+        before = len(os.listdir(its_inbox))
+        lab.client(network).get(address, "/", "-F", "message=a tip")
+        return len(os.listdir(its_inbox)) == before + 1
+
+    def restart(daemon, *flags):
+        daemon.command += flags
+        daemon.start()
+        eventually(lambda: "error" not in daemon.status())
+
+    eventually(copy.lines)
+    restart(real, "--take-over")
+    assert tips_go_to(real, inbox, copy)
+
+    real.stop()
+    real.command.remove("--take-over")
+    copy.stop()
+    restart(copy, "--standby")
+    eventually(copy.lines)
+    restart(real)
+    assert tips_go_to(real, inbox, copy)
+
+
+def test_a_drop_that_is_told_its_address_takes_no_other(lab, network, inbox):
+    daemon, address = start(lab, network, inbox, "receive", inbox, "--keep-address")
+    daemon.stop()
+    daemon.command += ["--address", address]
+    daemon.start()
+    assert eventually(daemon.lines) == [f"http://{address}/"]
+    words = ["receive", inbox, "--network", network.file, "--address", address]
+    lost = ["--state", lab.folder("lost")]
+    assert "receive.key" in run(*words, *lost, "--keep-address", status=2).stderr
+    assert "go with --keep-address" in run(*words, *lost, status=2).stderr
+
+
+def test_a_retired_drop_prints_no_url(lab, network, inbox):
+    daemon, _ = start(lab, network, inbox, "receive", inbox, "--keep-address")
+    daemon.stop()
+    run("service", "retire", "receive", "--state", daemon.state, "--network", network.file)
+    daemon.start()
+    eventually(lambda: "has published its retirement" in daemon.log.read_text())
+    assert not daemon.lines()
 
 
 def test_only_its_sender_sees_how_much_of_an_upload_has_arrived(lab, network, client, inbox):
