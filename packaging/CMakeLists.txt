@@ -50,6 +50,7 @@ system_unit(host serve "NotifyAccess=all
 ExecReload=lanternhouse reload --or-restart --state /var/lib/lanternhouse/host" "")
 # What it prints would put the name and time of each tip in the journal.
 system_unit(receive "receive /var/lib/lanternhouse/receive/inbox --keep-address" "StandardOutput=null
+StandardError=journal
 ExecReload=lanternhouse reload --state /var/lib/lanternhouse/receive" "")
 install(FILES systemd/lanternhouse-client.service DESTINATION lib/systemd/user)
 install(FILES systemd/lanternhouse-run@.service DESTINATION lib/systemd/system)

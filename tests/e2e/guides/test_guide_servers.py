@@ -12,6 +12,7 @@ from harness import BINARY, PATIENCE, eventually
 from harness.guides import Guide
 from harness.machines import Internet
 from harness.program import ROOT, assert_no_crash
+from harness.units import covering_mounts
 
 ARCHIVES = ROOT / "build/servers/archives"
 # Each machine's changes to the system stay in memory, and end with its processes.
@@ -39,7 +40,7 @@ install -m 644 {network} /etc/lanternhouse/
 install -m 755 {systemctl} /usr/local/bin/systemctl
 """
 # It stands in for systemd: `enable --now` runs the packaged unit's command as the unit's user.
-# A server also gets its unit's capabilities, and the folders that ProtectSystem=full protects.
+# A server also gets its unit's capabilities, and the folders that it hides or protects.
 SYSTEMCTL = """#!/usr/bin/python3
 import re, shlex, subprocess, sys, time
 for unit in sys.argv[3:] if sys.argv[1:3] == ["enable", "--now"] else []:
@@ -50,7 +51,8 @@ for unit in sys.argv[3:] if sys.argv[1:3] == ["enable", "--now"] else []:
     status = ["lanternhouse", "status", "--state", words[-1]]
     if at:
         kept = "".join(",+" + name.lower() for name in re.findall(r"CAP_(\\w+)", text))
-        protect = 'for top in /etc /usr; do mount --rbind -o ro $top $top; done; exec "$@"'
+        protect = "{covers}"
+        protect += 'for top in /etc /usr; do mount --rbind -o ro $top $top; done; exec "$@"'
         bounded = ["setpriv", "--bounding-set=-all" + kept, *words]
         words = ["unshare", "--mount", "--ipc", "sh", "-ec", protect, "sh", *bounded]
     log = open("{folder}/" + unit + ".log", "a")
@@ -101,7 +103,8 @@ class Clinic:
         self.prefix = ["nsenter", "-t", first, "--mount", "--uts", "--pid", "--net"]
         places = {"units": ROOT / "packaging/systemd", "made": BINARY.parent / "packaging"}
         systemctl = self.folder / "systemctl"
-        systemctl.write_text(SYSTEMCTL.format(folder=self.folder, **places))
+        covers = covering_mounts(places["units"] / "lanternhouse-run@.service")
+        systemctl.write_text(SYSTEMCTL.format(folder=self.folder, covers=covers, **places))
         files = {"binary": BINARY, "network": network.file, "systemctl": systemctl}
         self.shell(INSTALL.format(archives=ARCHIVES, outside=outside, **files, **places))
         self.guide = Guide("servers.md", self.folder, {"PASSWORD": "secret"})

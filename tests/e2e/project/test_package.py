@@ -17,6 +17,7 @@ from harness.chromium import Windows
 from harness.drops import start
 from harness.enclosed import as_user, inside, needs_root
 from harness.guides import Guide
+from harness.units import covering_mounts, setting
 
 pytestmark = [
     pytest.mark.skipif(
@@ -64,13 +65,21 @@ def installed(tmp_path):
     return tmp_path / "prefix"
 
 
-def setting(unit, name):
-    return re.findall(rf"^{name}=(.*)$", unit.read_text().replace("\\\n", ""), re.M)
-
-
 def end_if_running(process):
     with suppress(ProcessLookupError):
         signal.pidfd_send_signal(process.fileno(), signal.SIGKILL)
+
+
+def hides(unit, path):
+    """Whether a daemon's unit would keep it from reading that path."""
+    devices = "null|zero|full|u?random|tty|ptmx|pts/|fd/|std"
+    patterns = {
+        "ProcSubset=pid": r"/proc/(?!self|thread-self|\d)",
+        "PrivateDevices=yes": f"/dev/(?!{devices})",
+        "ProtectHome=yes": "/home/|/root/|/run/user/",
+    }
+    lines = unit.read_text().splitlines()
+    return any(line in lines and re.match(pattern, path) for line, pattern in patterns.items())
 
 
 def calls_in(group):
@@ -153,6 +162,10 @@ def test_each_units_command_signals_readiness_and_keeps_to_its_filter(unpacked, 
         assert "sendto" in calls and calls <= allowed
         families = set(re.findall(r" socket\((\w+)", trace))
         assert families <= {"AF_UNIX", "AF_INET", "AF_INET6", "AF_NETLINK"}
+        unit = unpacked / f"lib/systemd/system/lanternhouse-{role}.service"
+        opened = set(re.findall(r' openat\(AT_FDCWD, "([^"]+)"', trace))
+        needed = {path for path in opened if not path.startswith(str(tmp_path.parent))}
+        assert needed and not [path for path in needed if hides(unit, path)]
 
 
 def test_systemd_finds_the_units_sound_and_hardened(unpacked, tmp_path):
@@ -176,6 +189,28 @@ def test_systemd_leaves_it_to_run_to_signal_its_server(unpacked):
 def test_systemd_spares_a_hosts_transport_and_heeds_its_successor(unpacked):
     unit = unpacked / "lib/systemd/system/lanternhouse-host.service"
     assert setting(unit, "KillMode") == ["mixed"] and setting(unit, "NotifyAccess") == ["all"]
+
+
+def test_the_journal_gets_the_drops_log_and_not_its_list_of_tips(unpacked):
+    unit = unpacked / "lib/systemd/system/lanternhouse-receive.service"
+    assert setting(unit, "StandardOutput") == ["null"]
+    # By default it would go where standard output does.
+    assert setting(unit, "StandardError") == ["journal"]
+
+
+@needs_root
+def test_a_server_under_its_unit_opens_no_other_daemons_state(unpacked, lab, client):
+    unit = unpacked / "lib/systemd/system/lanternhouse-run@.service"
+    top = "/var/lib/lanternhouse"
+    others = " ".join({*ROLES, "of-a-later-release"} - {"client"})
+    script = f"""mount -t tmpfs tmpfs /var/lib; mkdir -p {top}/client
+        mount --bind {client.state} {top}/client
+        for role in {others}; do mkdir {top}/$role; echo secret > {top}/$role/key; done
+        {covering_mounts(unit)} exec "$@" """
+    server = f"umount {top}/* {top} 2>/dev/null; cat {top}/*/key /proc/*/root{top}/*/key; echo end"
+    prefix = ["unshare", "--mount", "sh", "-ec", script, "sh"]
+    words = ["run", "--state", f"{top}/client", "--", "sh", "-c", server]
+    assert run(*words, prefix=prefix).stdout == "end\n"
 
 
 @needs_root
