@@ -49,8 +49,7 @@ class StreamGate::Guarded final : public FilterPipe {
 
   void wait(Direction& direction, Task task) {
     direction.task = std::move(task);
-    if (gate_.waiting_.empty())
-      gate_.limit_.start(session::kPastResuming, [&gate = gate_] { gate.on_stuck(); });
+    if (gate_.waiting_.empty()) gate_.start_limit();
     gate_.waiting_[number_] = this;
   }
 
@@ -62,6 +61,16 @@ class StreamGate::Guarded final : public FilterPipe {
 
 std::unique_ptr<Pipe> StreamGate::guard(std::unique_ptr<Pipe> pipe) {
   return std::make_unique<Guarded>(*this, std::move(pipe));
+}
+
+// Bytes wait on after their session has ended, and a lease is renewed only while it is asked for.
+void StreamGate::start_limit() {
+  limit_.start(session::kPastResuming, [this] {
+    review();
+    if (waiting_.empty()) return;
+    start_limit();
+    on_stuck();
+  });
 }
 
 void StreamGate::review() {

@@ -19,11 +19,13 @@ class StreamGate {
   // It may have opened.
   void review();
 
-  // Streams have waited for kPastResuming.
+  // Streams have waited for kPastResuming, or for that long again.
   Callback<> on_stuck;
 
  private:
   class Guarded;
+
+  void start_limit();
 
   Scheduler& scheduler_;
   const std::function<bool()> is_open_;

@@ -23,8 +23,6 @@ class Call {
 
   // What the application has given so far, if that may leave before the service has answered.
   std::function<Bytes()> early_bytes;
-  // The application chose that, and so accepts that an error may leave it in doubt of their fate.
-  bool writes_ahead = true;
   // Inside either callback: how many of those have left with the stream's Open.
   std::size_t sent_early() const { return sent_early_; }
 

@@ -32,6 +32,9 @@ Fetched own_part(Fetched descriptor, const InstanceId& instance) {
 
 KeyWatch::Network Contact::watched_network() {
   const auto roster = [this]() -> const RosterView& { return visits_.origin().roster(); };
+  const auto has_old_hosts = [roster] {
+    return !is_required(roster()->state(), Capability::kSteady, roster().now());
+  };
   return {.port =
               [this](std::optional<Period> period) {
                 return visits_.port_for_lookups(visitor_, period, client_key_);
@@ -39,15 +42,14 @@ KeyWatch::Network Contact::watched_network() {
           .present = [roster] { return roster()->calendar().period_at(roster().now()); },
           .has_expired = [roster](Period period) { return has_expired(roster(), period); },
           .challenge =
-              [this, roster](Period period) {
-                if (!tunnel_ || !roster().has_started(Capability::kSteady)) return false;
+              [this, roster, has_old_hosts](Period period) {
+                // Once it is required, nothing but a proof confirms a host, whatever its start.
+                if (!tunnel_ || (has_old_hosts() && !roster().has_started(Capability::kSteady)))
+                  return false;
                 tunnel_->challenge(period);
                 return true;
               },
-          .has_old_hosts =
-              [roster] {
-                return !is_required(roster()->state(), Capability::kSteady, roster().now());
-              }};
+          .has_old_hosts = has_old_hosts};
 }
 
 Contact::Contact(Visits& visits, const Visitor& visitor)
@@ -55,7 +57,7 @@ Contact::Contact(Visits& visits, const Visitor& visitor)
       visitor_(visitor),
       keys_(visits.origin().loop(), visits.origin().random(), watched_network()),
       retry_(visits.origin().loop()) {
-  keys_.in_use = [this] { return !calls_.empty() || streams() > 0; };
+  keys_.in_use = [this] { return !over_ && (!calls_.empty() || streams() > 0); };
   keys_.on_change = [this] {
     if (!calls_.empty() || keys_.superseded()) settle_soon();
   };
@@ -153,10 +155,11 @@ void Contact::met(Meeting& meeting) {
       keys_.take_proof(visits_.proven_key(visitor_, proof, tunnel_->transcript()));
   };
   tunnel_->on_recovered = [this] { stop_resuming(); };
-  tunnel_->on_ended = [this] {
+  tunnel_->on_closed = [this] {
     over_ = true;
     settle_soon();
   };
+  tunnel_->on_ended = [this] { settle_soon(); };
   visit_.reset();
   settle_soon();
   const auto early = std::move(early_);
@@ -244,7 +247,7 @@ void Contact::resume_failed(const Failure& failure, Visit::Run if_draining) {
   const Time asked = visit_->evidence_since();
   visit_.reset();
   if (failure.fault == Fault::kRefused || failure.fault == Fault::kKeyRejected)
-    return tunnel_->abort();
+    return tunnel_->end();
   retry_.start(kResumePause, [this, if_draining] { resume(if_draining); });
   judge_calls(Call::Event::kResumeFailed, failure, asked);
 }
@@ -292,7 +295,7 @@ void Contact::settle() {
   settling_ = false;
   if (keys_.superseded() && !over_) leave_superseded();
   while (over_ && !calls_.empty()) strand(*calls_.front());
-  if (over_) return on_over();
+  if (over_) return wind_up();
   if (!tunnel_) {
     if (calls_.empty()) on_over();
     return;
@@ -315,6 +318,15 @@ void Contact::settle() {
   if (calls_.empty() && tunnel_->idle()) on_idle();
 }
 
+// It stays for as long as a stream has bytes for its reader, and meanwhile sends nothing.
+void Contact::wind_up() {
+  if (streams() == 0) return on_over();
+  tunnel_->end();
+  stop_resuming();
+  second_visit_.reset();
+  leaving_visit_.reset();
+}
+
 // A call goes on to the new host, unless some of its bytes have left for the old one.
 void Contact::leave_superseded() {
   over_ = true;
@@ -327,18 +339,17 @@ Bytes Contact::request_of(const Call& call) const {
 }
 
 // A request that has left can go to no other host, should this one have been lost unnoticed.
-bool Contact::may_send_with_open(const Call& call) const {
+bool Contact::may_send_with_open() const {
   if (is_resuming() || shares_) return false;
-  if (tunnel_->is_legacy()) return now() < confirmed_ + kTrustedFor;
-  return (call.writes_ahead && !has_others_) ||
-         now() < tunnel_->last_heard().value_or(confirmed_) + kTrustedFor;
+  const Time heard = tunnel_->is_legacy() ? confirmed_ : tunnel_->last_heard().value_or(confirmed_);
+  return now() < heard + kTrustedFor;
 }
 
 void Contact::serve(Call& call) {
   if (!tunnel_->accepts_streams()) return strand(call);
   const std::uint16_t port = call.destination_.port;
   if (visits_.quick_connect() && open_port_ == port && !is_resuming()) return confirm(call);
-  const Bytes request = may_send_with_open(call) ? request_of(call) : Bytes();
+  const Bytes request = may_send_with_open() ? request_of(call) : Bytes();
   if (!request.empty()) return open(call, request);
   has_others_ ? ask(call) : open(call, {});
 }

@@ -19,7 +19,7 @@ class Contact {
 
   // It has no call and no stream, and can be kept for later or destroyed.
   Callback<> on_idle;
-  // Destroy it.
+  // It has ended, and holds no stream. Destroy it.
   Callback<> on_over;
   // This session cannot serve that call, which has been removed from it.
   Callback<Call&> on_stranded;
@@ -51,7 +51,7 @@ class Contact {
   void resume(Visit::Run if_draining);
   std::unique_ptr<Visit> revisit(Visit::Run if_draining);
   Bytes request_of(const Call& call) const;
-  bool may_send_with_open(const Call& call) const;
+  bool may_send_with_open() const;
   Fetched way_back() const;
   void resume_failed(const Failure& failure, Visit::Run if_draining);
   void stop_resuming();
@@ -61,6 +61,7 @@ class Contact {
   void move_to(Meeting& meeting);
   void settle_soon();
   void settle();
+  void wind_up();
   void leave_superseded();
   void serve(Call& call);
   void ask(Call& call);

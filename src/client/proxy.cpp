@@ -140,7 +140,6 @@ class Proxy::Caller {
     deadline_.stop();
     call_ = proxy_.connect_(destination);
     call_->early_bytes = [this] { return dialect_->early_bytes(input_); };
-    call_->writes_ahead = dialect_->writes_ahead();
     call_->on_open = [this] {
       const Bytes reply = dialect_->acceptance();
       auto pipe = dialect_->filter(std::move(socket_), input_, call_->sent_early());

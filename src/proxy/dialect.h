@@ -81,8 +81,6 @@ class Dialect {
   virtual std::size_t common_prefix() const = 0;
   // What may leave for the service before it has answered.
   virtual Bytes early_bytes(const Bytes& input) const { return input; }
-  // Whether the application chose to send those before it had a reply.
-  virtual bool writes_ahead() const { return true; }
   // What the stream is to be joined to, when `sent` of those have left. It may take over `input`.
   // This is the last call.
   virtual std::unique_ptr<Pipe> filter(std::unique_ptr<Pipe> application, Bytes& input,

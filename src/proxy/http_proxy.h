@@ -23,7 +23,6 @@ class HttpProxy : public Dialect {
   Bytes refusal(const Failure& failure) const override;
   std::size_t common_prefix() const override;
   Bytes early_bytes(const Bytes& input) const override;
-  bool writes_ahead() const override { return tunnelling(); }
   std::unique_ptr<Pipe> filter(std::unique_ptr<Pipe> application, Bytes& input,
                                std::size_t sent) override;
 

@@ -349,7 +349,7 @@ void Sessions::set_way_back(std::vector<wire::ListedPoint> points) {
 }
 
 void Sessions::abort() {
-  for (auto& [id, session] : sessions_) session.tunnel->abort();
+  for (auto& [id, session] : sessions_) session.tunnel->end();
 }
 
 // A client that has not left when its request could have come is not waited for.
@@ -363,7 +363,7 @@ void Sessions::close(Entry& session) {
   });
   last_call_.start(kLeastIdle, [this] {
     for (auto& [id, each] : sessions_) {
-      if (each.closing) each.list != nullptr ? each.tunnel->abort() : each.tunnel->drain();
+      if (each.closing) each.list != nullptr ? each.tunnel->end() : each.tunnel->drain();
     }
   });
 }

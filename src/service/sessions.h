@@ -59,7 +59,7 @@ class Sessions {
 
   // Open streams stay as they are. Health checks ask for the site of that `address`.
   void set_ports(const Ports& ports, std::string_view address = {});
-  // Ends the sessions of clients that are no longer allowed.
+  // Ends the sessions of clients that are no longer allowed. Not one more of their bytes passes.
   void set_clients(const Readers& clients);
   bool is_private() const { return clients_.has_value(); }
   bool allows(const std::optional<DhPublic>& client) const;
@@ -106,7 +106,7 @@ class Sessions {
   // Tells every session, now or as it begins, by which points to resume. With none, a client goes
   // by the directories, and so learns at once of a restart.
   void set_way_back(std::vector<wire::ListedPoint> points);
-  // Resets every stream, and tells the clients.
+  // Ends every session now. A backend still gets what has come for it, and then a reset.
   void abort();
   // Ends every session, as if its client were revoked, and allows no more.
   void bar_all();

@@ -19,6 +19,14 @@ SessionBudget::Share& SessionBudget::victim() {
   return (*std::ranges::max_element(parts_, {}, &SessionBudget::held_))->victim();
 }
 
+void SessionBudget::evict_excess() {
+  while (whole_.held_ > limit_) {
+    Share& stuck = whole_.victim();
+    stuck.release(stuck.held_);
+    stuck.evict_();
+  }
+}
+
 std::size_t SessionBudget::window(std::size_t wanted) const {
   const std::size_t half = limit_ / 2;
   const std::size_t fair = (half - std::min(half, whole_.held_)) / 4;
@@ -41,11 +49,6 @@ void SessionBudget::Share::hold(std::size_t bytes) {
   }
   held_ += bytes;
   for (SessionBudget* part = &budget_; part != nullptr; part = part->parent_) part->held_ += bytes;
-  while (budget_.whole_.held_ > budget_.limit_) {
-    Share& stuck = budget_.whole_.victim();
-    stuck.release(stuck.held_);
-    stuck.evict_();
-  }
 }
 
 void SessionBudget::Share::release(std::size_t bytes) {

@@ -37,25 +37,31 @@ class SessionBudget {
   // short they share a small part of it, and leave the rest for what cannot be refused.
   std::size_t room_for_sender() const;
 
+  // Brings the whole back within its limit. Call it soon after any `hold`, and only from the loop:
+  // no buffer may be in use further up the stack.
+  void evict_excess();
+
   // One buffer's part.
   class Share {
    public:
     enum class Use : std::uint8_t { kReceiving, kSending };
 
-    // `evict` must free the buffer, and do nothing else until later: it runs inside any `hold`.
+    // `evict` runs inside `evict_excess`. It must free the buffer, and destroy no share.
     Share(SessionBudget& budget, Task evict, Use use = Use::kReceiving)
         : budget_(budget), evict_(std::move(evict)), use_(use) {}
     Share(const Share&) = delete;
     Share& operator=(const Share&) = delete;
     ~Share() { release(held_); }
 
-    // Call it after adding to the buffer, which may be the one evicted.
+    // It only counts, and so may pass the limit.
     void hold(std::size_t bytes);
     void release(std::size_t bytes);
     std::size_t held() const { return held_; }
     SessionBudget& budget() const { return budget_; }
 
    private:
+    friend class SessionBudget;
+
     SessionBudget& budget_;
     Task evict_;
     const Use use_;

@@ -113,6 +113,20 @@ bool Session::take_data(wire::StreamId id, ByteSpan bytes) {
   });
 }
 
+// A host keeps a stream that its client has forgotten until the backend has read it, or has been
+// dialled. The client is sent to a new session while this one still has room for all that it may
+// have been promised.
+void Session::dismiss_if_cluttered() {
+  constexpr std::ptrdiff_t kMostForgotten = (kMostStreams - kMostClientStreams) / 2;
+  if (dismissed_ || std::ssize(streams_) + std::ssize(requests_) < kMostForgotten) return;
+  const auto is_held = [](const auto& entry) { return !entry.second.needs_line(); };
+  const auto is_gone = [this](const auto& entry) { return !streams_.contains(entry.first); };
+  if (std::ranges::count_if(streams_, is_held) + std::ranges::count_if(requests_, is_gone) >=
+      kMostForgotten) {
+    dismiss();
+  }
+}
+
 bool Session::take_open(const frame::Open& open) {
   const wire::StreamId id{opened_};
   if (open.stream != id || opened_ == std::numeric_limits<std::uint32_t>::max()) return false;
@@ -121,6 +135,7 @@ bool Session::take_open(const frame::Open& open) {
     line_.send(frame::Reset{id});
     return true;
   }
+  dismiss_if_cluttered();
   add_stream({open.awaited});
   later([this, id, port = open.port] {
     if (find(id) == nullptr) return reset(id);
@@ -132,7 +147,8 @@ bool Session::take_open(const frame::Open& open) {
 void Session::take_ask(const frame::Ask& ask) {
   // A record holds hundreds, and each may cost a look at the backend.
   constexpr std::size_t kMostInTurn = 32;
-  const bool may = ++asks_ <= kMostInTurn && !draining_ && !dismissed_ && promise;
+  if (++asks_ <= kMostInTurn) dismiss_if_cluttered();
+  const bool may = asks_ <= kMostInTurn && !draining_ && !dismissed_ && promise;
   line_.send(frame::Promise{may && promise(ask)}, ask.awaited ? 0ms : kAckDelay);
 }
 
@@ -148,21 +164,20 @@ bool Session::take_answer(wire::StreamId id, OpenOutcome outcome) {
   if (stream == nullptr) return id < wire::StreamId{opened_};
   if (!requests_.contains(id)) return false;
   answer(id, outcome);
-  if (outcome != OpenOutcome::kConfirmed) stream->take_reset();
+  if (outcome != OpenOutcome::kConfirmed) stream->cut(false);
   return true;
 }
 
 bool Session::take_reset(wire::StreamId id) {
-  // A host says Opened before it delivers a byte.
-  const bool confirmed = !requests_.contains(id);
+  // An application may write and close with bytes unread, which resets the connection.
+  if (Stream* stream = find(id); stream != nullptr && !stream->is_cut())
+    stream->cut(expects_reader(id, *stream));
   if (side_ == Side::kClient) {
     answer(id, OpenOutcome::kDeclined);
   } else if (line_.owed_an_answer()) {
     if (abandoned_.size() == kMostClientStreams) abandoned_.erase(abandoned_.begin());
     abandoned_.push_back(id);
   }
-  // An application may write and close with bytes unread, which resets the connection.
-  if (Stream* stream = find(id)) confirmed ? stream->reset_after_delivery() : stream->take_reset();
   return id < wire::StreamId{opened_};
 }
 

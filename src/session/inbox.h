@@ -11,7 +11,7 @@ namespace lh::session {
 // keeps up earns a large one. It holds memory only while it holds data.
 class Inbox {
  public:
-  // `evicted` runs inside a call on any user of the budget, after the data has been dropped.
+  // `evicted` runs once the budget has dropped the data.
   Inbox(SessionBudget& budget, Task evicted);
 
   // False if it overruns the window.

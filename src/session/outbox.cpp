@@ -38,6 +38,7 @@ void Outbox::discard() {
   blocks_.clear();
   count_ = gone_ = 0;
   next_block_ = blocks_.end();
+  first_number_ = next_number_ = fresh_number_;
   share_.release(share_.held());
 }
 
@@ -65,7 +66,7 @@ MutableBytes Outbox::space_for(std::size_t least) {
 
 void Outbox::charge() {
   share_.hold(count_ * wire::kRecordSize - share_.held());
-  if (past_window_ > kMostPastWindow) discard();
+  if (past_window_ > kMostPastWindow) failed_ = true;
 }
 
 void Outbox::add(const wire::Frame& frame) {

@@ -19,7 +19,7 @@ class Outbox {
     ByteArray<wire::kSessionHeaderSize + wire::kRecordSize> bytes;
   };
 
-  // `evicted` runs inside a call on any user of the budget. The outbox is then `failed`.
+  // `evicted` runs once the budget has dropped the records. The outbox is then `failed`.
   Outbox(SessionBudget& budget, Task evicted);
 
   void add(const wire::Frame& frame);
@@ -51,6 +51,7 @@ class Outbox {
   // How much of one stream's data fits before it holds more than that many records.
   std::size_t data_that_fits(std::size_t records) const;
   // Records were lost to the budget, or the far side makes it grow and acknowledges nothing.
+  // It then takes no more.
   bool failed() const { return failed_; }
   void discard();
 

@@ -108,7 +108,9 @@ wire::StreamId Session::open(std::uint16_t port, ByteSpan already_read, OpenDone
 }
 
 wire::StreamId Session::open_early(std::uint16_t port, ByteSpan sent) {
-  const wire::StreamId id = open(port, sent);
+  const wire::StreamId id = open(port);
+  // The host may have these bytes as record 0. In any other record they would arrive twice.
+  streams_.at(id).send_now(sent);
   line_.count_as_sent();
   return id;
 }
@@ -140,7 +142,7 @@ void Session::attach(wire::StreamId id, std::unique_ptr<Pipe> pipe, ByteSpan to_
                      ByteSpan already_read) {
   Stream* stream = find(id);
   if (const auto request = requests_.find(id); side_ == Side::kHost && request != requests_.end()) {
-    if (stream != nullptr) {
+    if (stream != nullptr && !stream->is_cut()) {
       line_.send(wire::frame::Opened{id}, request->second.awaited ? 0ms : kAckDelay);
     }
     requests_.erase(request);
@@ -155,7 +157,7 @@ void Session::refuse(wire::StreamId id, bool busy) {
   if (stream == nullptr || !requests_.contains(id)) return reset(id);
   line_.send(wire::frame::Refused{id, busy});
   requests_.erase(id);
-  stream->take_reset();
+  stream->cut(false);
 }
 
 bool Session::is_awaited(wire::StreamId id) const {
@@ -191,28 +193,22 @@ void Session::drain() {
   wake();
 }
 
-void Session::abort() {
-  // Nothing more is to be written out for it.
-  for (auto& [id, stream] : streams_) {
-    if (stream.attached() && !stream.over() && !stream.outlives_line()) stream.take_reset();
-  }
-  end();
-  wake();
+// An application that has been told of success is owed what it sent, or was sent.
+bool Session::expects_reader(wire::StreamId id, const Stream& stream) const {
+  return side_ == Side::kClient ? !requests_.contains(id)
+                                : !is_awaited(id) && stream.has_received();
 }
 
 void Session::end() {
-  ended_ = true;
   line_.close();
   timer_.stop();
-  // A paused reader may put off `on_ended` for as long as it likes.
-  if (watchdog_.stop_asking()) later([this] { on_recovered(); });
   for (auto& [id, stream] : streams_) {
-    if (stream.over() || stream.outlives_line()) continue;
-    // One that has just been confirmed still owes its application the reply.
-    const bool confirming = side_ == Side::kClient && answered_.contains(id);
-    stream.attached() || confirming ? stream.reset_after_delivery() : stream.take_reset();
+    if (!stream.over() && !stream.outlives_line()) stream.cut(expects_reader(id, stream));
   }
   while (!requests_.empty()) answer(requests_.begin()->first, OpenOutcome::kLost);
+  if (std::exchange(ended_, true)) return;
+  later([this] { on_closed(); });
+  wake();
 }
 
 void Session::wake() {
@@ -246,6 +242,8 @@ void Session::turn() {
   if (line_.over() || (leaving && idle())) end();
   report();
   awake_ = false;
+  // Whatever adds to a buffer also brings a turn, so this is the one place that need evict.
+  budget_.evict_excess();
   if (!to_deliver_.empty() || next_lane()) wake();
 }
 

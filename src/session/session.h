@@ -26,6 +26,7 @@ class Session final : private Line::Owner, private Stream::Owner {
   ~Session();
 
   Callback<> on_idle;
+  Callback<> on_closed;
   Callback<> on_ended;
   Callback<> on_needs_circuit;
   Callback<> on_recovered;
@@ -45,7 +46,7 @@ class Session final : private Line::Owner, private Stream::Owner {
   void resume(std::unique_ptr<Carrier> carrier, CipherPair ciphers);
   void send_skippable(const wire::UnknownKind& frame);
   void drain();
-  void abort();
+  void end();
   std::size_t streams() const { return streams_.size(); }
   bool idle() const { return streams_.empty() && !line_.owed_an_answer(); }
 
@@ -99,6 +100,7 @@ class Session final : private Line::Owner, private Stream::Owner {
   void take_early(std::uint16_t port, ByteSpan data);
   bool take(const wire::Frame& next, ByteSpan& rest);
   bool take_data(wire::StreamId id, ByteSpan bytes);
+  void dismiss_if_cluttered();
   bool take_open(const wire::frame::Open& open);
   void take_ask(const wire::frame::Ask& ask);
   bool take_promise(bool given);
@@ -116,7 +118,7 @@ class Session final : private Line::Owner, private Stream::Owner {
   void watch();
   void watch_speed();
   void report();
-  void end();
+  bool expects_reader(wire::StreamId id, const Stream& stream) const;
 
   Stream& add_stream(Request request);
   // Null if it is gone or over.

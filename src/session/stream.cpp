@@ -19,11 +19,7 @@ Stream::Stream(wire::StreamId id, Owner& owner, Scheduler& scheduler, Line& line
       owner_(owner),
       line_(line),
       side_(side),
-      inbox_(budget,
-             [this] {
-               if (!over()) life_ = Life::kEvicted;
-               want_delivery();
-             }),
+      inbox_(budget, [this] { reset(); }),
       splice_(
           scheduler, [this] { want_delivery(); },
           of_host() ? Splice::KeepsEnd(kFar) : std::nullopt) {
@@ -65,6 +61,12 @@ void Stream::send_early(ByteSpan data) {
   fits ? line_.send_data(id_, data) : append(unsent_, data);
 }
 
+void Stream::send_now(ByteSpan data) {
+  credit_ -= data.size();
+  splice_.moved(kNear, data.size());
+  line_.send_data(id_, data);
+}
+
 void Stream::mind_budget() {
   if (expects_data() && inbox_.starts_holding_back()) line_.send(wire::frame::Credit{id_, 0});
 }
@@ -72,7 +74,6 @@ void Stream::mind_budget() {
 bool Stream::take_data(ByteSpan data) {
   if (!expects_data()) return false;
   received_ += data.size();
-  if (life_ == Life::kEvicted) return true;
   if (splice_.is_broken(kNear)) {
     splice_.dropped(kFar, data.size());
     return true;
@@ -113,19 +114,17 @@ bool Stream::take_credit(std::uint32_t bytes) {
   return credit_ <= kMostWindow;
 }
 
-void Stream::take_reset() {
-  if (pipe_ && life_ == Life::kLive) write_out();
-  life_ = Life::kOver;
-  want_delivery();
-}
-
-void Stream::reset_after_delivery() {
-  splice_.take_reset(kFar);
+void Stream::cut(bool expects_reader) {
+  if (attached() || expects_reader) {
+    splice_.take_reset(kFar);
+  } else {
+    over_ = true;
+  }
   want_delivery();
 }
 
 void Stream::reset() {
-  if (std::exchange(life_, Life::kOver) != Life::kOver && !is_cut()) {
+  if (!std::exchange(over_, true) && !is_cut()) {
     if (of_host()) send_receipt(splice_.confirmed(kFar));
     line_.send(wire::frame::Reset{id_});
   }
@@ -170,7 +169,6 @@ void Stream::write_out() {
 
 void Stream::deliver(Time now) {
   delivery_wanted_ = false;
-  if (life_ == Life::kEvicted) reset();
   if (over() || !pipe_) return;
   if (!pauses_for_receipt(now)) write_out();
   if (expects_data() && !is_cut() && !splice_.is_broken(kNear)) {
@@ -212,9 +210,7 @@ void Stream::read_once(MutableBytes scratch) {
   const Transfer read = pipe_->read(scratch);
   if (read.status == Transfer::kDone) {
     volunteer_receipt();
-    credit_ -= read.size;
-    line_.send_data(id_, scratch.first(read.size));
-    splice_.moved(kNear, read.size);
+    send_now(scratch.first(read.size));
     // A legacy line knows no conversations, and puts every stream that it has read last.
     const bool has_drained = read.size < scratch.size() && !line_.is_legacy();
     if (read.size >= wire::kRecordSize) {
@@ -244,7 +240,7 @@ void Stream::settle() {
   const bool is_broken = splice_.is_broken(kNear);
   if (is_broken) splice_.dropped(kFar, inbox_.clear());
   if (is_broken && unsent_.empty() && pipe_->is_spent()) splice_.take_cut(kNear);
-  if (inbox_.empty() && life_ == Life::kLive) {
+  if (inbox_.empty()) {
     is_cut() && expects_data() ? splice_.take_cut(kFar) : splice_.drain(kFar);
   }
   // To wait for the line, or at a gate, is not to wait for the reader.
@@ -257,7 +253,7 @@ void Stream::settle() {
 
   const Splice::Outcome outcome = splice_.settle();
   if (outcome == Splice::Outcome::kReset) return reset();
-  if (outcome == Splice::Outcome::kClean) life_ = Life::kOver;
+  if (outcome == Splice::Outcome::kClean) over_ = true;
   if (splice_.is_broken(kNear) && usable_credit() > 0 && !pipe_->is_gated()) want_collection();
   if (pause_ && !splice_.awaits_receipt(kFar)) want_delivery();
   if (!is_cut() && told_.is_pending(their_question_)) answer_question();

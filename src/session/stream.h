@@ -32,6 +32,8 @@ class Stream final : private StreamSide {
   bool attached() const { return pipe_ != nullptr; }
   // Bytes that were read before it was attached. If the line has no room, they wait for their turn.
   void send_early(ByteSpan data);
+  // Queues them whatever room the line has. They must be within the stream's credit.
+  void send_now(ByteSpan data);
 
   // Asks the far side to hold back, if memory is short. Not before a host has said Opened.
   void mind_budget();
@@ -42,10 +44,11 @@ class Stream final : private StreamSide {
   [[nodiscard]] bool take_question(std::uint64_t offset);
   [[nodiscard]] bool take_reading(ReadState reading, std::uint64_t offset);
   [[nodiscard]] bool take_credit(std::uint32_t bytes);
-  // Hands over what the pipe will take at once, and ends without a word to the far side.
-  void take_reset();
-  // The same, but only once it is attached and the pipe has taken all that came.
-  void reset_after_delivery();
+  // No more will come from the far side, which needs no word. The pipe gets all that came, and then
+  // a reset. With no pipe, and none expected, the stream is simply over.
+  void cut(bool expects_reader);
+  // Whether a byte or the end has come.
+  bool has_received() const { return received_ > 0 || !expects_data(); }
 
   // Writes to the pipe, and gives credit for that.
   void deliver(Time now);
@@ -64,12 +67,10 @@ class Stream final : private StreamSide {
   // The far side has reset it, or is gone.
   bool is_cut() const { return splice_.is_broken(kFar); }
   // Destroy it. That resets the pipe, unless it ended cleanly.
-  bool over() const { return life_ == Life::kOver; }
+  bool over() const { return over_; }
 
  private:
   using enum Splice::End;
-  // The budget drops an inbox inside any call, so the reset has to wait for the next turn.
-  enum class Life : std::uint8_t { kLive, kEvicted, kOver };
 
   // The far side, as the splice sees it.
   void shut_down_writing() override;
@@ -124,7 +125,7 @@ class Stream final : private StreamSide {
   std::optional<Pause> pause_;
   // Reads in a row that have filled no record, up to a conversation's.
   std::uint8_t short_reads_ = 0;
-  Life life_ = Life::kLive;
+  bool over_ = false;
   bool pipe_full_ = false;
   bool delivery_wanted_ = false;
   bool collection_wanted_ = false;

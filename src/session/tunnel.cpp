@@ -49,6 +49,7 @@ std::optional<Body> body_of(const wire::UnknownKind& frame) {
 Tunnel::Tunnel(std::unique_ptr<Session> session, const wire::Greeting& greeting)
     : session_(std::move(session)), ticket_(greeting.ticket) {
   session_->on_idle = [this] { on_idle(); };
+  session_->on_closed = [this] { on_closed(); };
   session_->on_ended = [this] { on_ended(); };
 }
 
@@ -74,7 +75,7 @@ void Tunnel::resume(std::unique_ptr<Circuit> circuit, Established established) {
 
 void Tunnel::reset(wire::StreamId stream) { session_->reset(stream); }
 void Tunnel::drain() { session_->drain(); }
-void Tunnel::abort() { session_->abort(); }
+void Tunnel::end() { session_->end(); }
 std::size_t Tunnel::streams() const { return session_->streams(); }
 bool Tunnel::idle() const { return session_->idle(); }
 

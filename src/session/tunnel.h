@@ -16,7 +16,8 @@ class Session;
 
 // One end of a session: it joins streams to sockets, over whichever circuit the session has now.
 // A socket sees a clean end only after the far side's own, and every byte before it; any other end
-// is a reset. Destroying a tunnel tells the far side, and resets every stream at once.
+// is a reset, behind the bytes that had come. Destroying a tunnel tells the far side and drops
+// those bytes, so an owner that stays calls `end` and waits for `on_ended`.
 //
 // Hand a circuit over inside the `on_reply` or `on_message` that reports its join: the tunnel calls
 // `carry_payloads` and takes over its callbacks.
@@ -27,6 +28,8 @@ class Tunnel {
 
   // The last stream has ended and all is delivered. An idle session sends nothing.
   Callback<> on_idle;
+  // Nothing more passes to or from the far side. A paused reader can put off `on_ended` for ever.
+  Callback<> on_closed;
   // It is over and holds no socket: destroy it. Nothing follows.
   Callback<> on_ended;
 
@@ -51,8 +54,8 @@ class Tunnel {
   void resume(std::unique_ptr<Circuit> circuit, Established established);
   // Takes no new streams, and ends when it is idle.
   void drain();
-  // Ends now. Only a stream that is complete but for writing to its socket is left to finish.
-  void abort();
+  // Says goodbye now. Each stream still delivers what has come, and then its end or a reset.
+  void end();
 
   const wire::Ticket& ticket() const { return ticket_; }
   std::size_t streams() const;
@@ -77,10 +80,10 @@ class ClientTunnel final : public Tunnel {
                Established established, Duration round_trip);
 
   // The circuit has broken or is silent. Introduce with `ticket()` until one attempt can be passed
-  // to `resume`, or until `on_recovered` or `on_ended`; on kUnknownSession, `abort`. The session
+  // to `resume`, or until `on_recovered` or `on_closed`; on kUnknownSession, `end`. The session
   // bounds how often this comes.
   Callback<> on_needs_circuit;
-  // The old circuit has spoken after all, or the session is over, so drop those attempts.
+  // The old circuit has spoken after all, so drop those attempts.
   Callback<> on_recovered;
   // A transfer is held up by its path. It comes each second while that lasts.
   Callback<> on_slow;

@@ -50,9 +50,6 @@ class Watchdog {
   // The far side has lately answered after it seemed lost, so this silence may end in the same way.
   bool answers_late(Time heard_since) const;
 
-  // For a session that has ended. Whether the client was still looking for a circuit.
-  bool stop_asking() { return std::exchange(asking_, false); }
-
   // Call it again after any action but kWait, and then when facts change or at `deadline`.
   Action poll(Time now, const Facts& facts);
   Time deadline() const { return deadline_; }

@@ -113,6 +113,47 @@ std::vector<Script> record_seeds() {
   return seeds;
 }
 
+enum Move : std::uint8_t { kCall, kWrite, kRead, kClose, kCrash, kCut, kPair, kPass, kMoves };
+
+void make_move(sim::World& world, Input& input) {
+  const auto move = static_cast<Move>(input.byte() % kMoves);
+  const std::size_t which = input.byte();
+  const std::size_t amount = input.byte();
+  if (move == kCall && world.client->accepts_streams()) world.open(which % 2 == 0, amount * 20);
+  if (move == kCut) world.circuit->cut();
+  if (move == kPair) world.add_circuit({});
+  if (move == kPass) world.clock.advance(amount * 4ms);
+  if (world.talks.empty()) return;
+  sim::Talk& talk = world.talks[which / 2 % world.talks.size()];
+  sim::App& app = which % 2 == 0 ? talk.visitor : talk.backend;
+  if (move == kWrite) app.write(amount * amount);
+  if (move == kRead) app.read_only(amount * amount);
+  if (move == kClose) app.close_writing();
+  if (move == kCrash) app.crash();
+}
+
+// Two honest sessions with hardly any memory. Their applications check each byte that they get.
+void scarce_memory(Input input) {
+  const std::size_t limit = input.byte() * std::size_t{256};
+  sim::World world({}, 1, limit);
+  for (int moves = 0; moves < 100 && world.client && !input.empty(); ++moves)
+    make_move(world, input);
+  world.clock.advance(2s);
+  require(world.faults.empty(), "bytes arrive once and in order, and a clean end follows them all");
+  require(std::max(world.client_budget.held(), world.host_budget.held()) <= limit,
+          "the budget is kept");
+}
+
+std::vector<Script> scarce_memory_seeds() {
+  std::vector<Script> seeds;
+  for (const std::uint8_t limit : {0, 4, 40, 255}) {
+    Script& seed = seeds.emplace_back().bytes({limit, kCall, 0, 9, kCall, 1, 99, kPass, 0, 99});
+    seed.bytes({kRead, 0, 9, kWrite, 1, 99, kWrite, 2, 99, kPair, 0, 0, kPass, 0, 255});
+    seed.bytes({kCut, 0, 0, kCall, 0, 99, kClose, 2, 0, kClose, 3, 0, kCrash, 1, 0, kPass, 0, 255});
+  }
+  return seeds;
+}
+
 // Their payloads are fuzzed as messages; this is what a relay could do to them.
 void handshakes(Input input) {
   static const DhKey key(fixed_secret(1));
@@ -201,7 +242,8 @@ std::vector<Part> session_parts() {
   return {{records, record_seeds},
           {handshakes, handshake_seeds},
           {kem_keys, kem_key_seeds},
-          {blind_hellos, blind_hello_seeds}};
+          {blind_hellos, blind_hello_seeds},
+          {scarce_memory, scarce_memory_seeds}};
 }
 
 }  // namespace lh::fuzz

@@ -1,5 +1,5 @@
 // When a request that is in hand leaves with its Open, on a session that has been quiet.
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include "earlier_founders.h"
 #include "small_network.h"
@@ -16,11 +16,10 @@ class QuietSession : public testing::Test {
     bool left_with_open = false;
   };
 
-  Outcome request(bool writes_ahead = true, Duration wait = 3s) {
+  Outcome request(Duration wait = 3s) {
     const auto outcome = std::make_shared<Outcome>();
-    network_.call(network_.services[0], 0, [this, outcome, writes_ahead](Call& call) {
+    network_.call(network_.services[0], 0, [this, outcome](Call& call) {
       call.early_bytes = [] { return Bytes(kRequest); };
-      call.writes_ahead = writes_ahead;
       call.on_open = [this, outcome, &call] {
         *outcome = {true, call.sent_early() > 0};
         call.attach(std::make_unique<Talker>(kRequest - call.sent_early(), network_.at_client));
@@ -29,10 +28,10 @@ class QuietSession : public testing::Test {
     network_.run_for(wait);
     return *outcome;
   }
-  bool leaves_with_open_after(Duration quiet, bool writes_ahead = true) {
+  bool leaves_with_open_after(Duration quiet) {
     EXPECT_TRUE(request().is_served);
     network_.run_for(quiet);
-    const Outcome outcome = request(writes_ahead);
+    const Outcome outcome = request();
     EXPECT_TRUE(outcome.is_served);
     return outcome.left_with_open;
   }
@@ -49,27 +48,25 @@ class QuietSession : public testing::Test {
                                                 .precedence = precedence}}});
   }
   // A request after that long, while a second host has taken the place of one that lost power.
-  Outcome request_after_replacement(Duration wait, bool writes_ahead = true) {
+  Outcome request_after_replacement(Duration wait) {
     request();
     network_.host.node.machine.cut();
     kill(network_.host);
     start_second_host(Precedence::kTakeOver);
     network_.run_for(wait);
-    return request(writes_ahead, 31s);
+    return request(31s);
   }
 
   Heard at_second_;
   SmallNetwork network_{1};
 };
 
-TEST_F(QuietSession, SendsARequestWithItsOpenToALoneHost) {
-  EXPECT_TRUE(leaves_with_open_after(15s));
+TEST_F(QuietSession, SendsARequestWithItsOpenSoonAfterHearingItsHost) {
+  EXPECT_TRUE(leaves_with_open_after(5s));
   EXPECT_EQ(network_.at_host.bytes, 2 * kRequest);
 }
 
-TEST_F(QuietSession, KeepsBackOneThatItsApplicationDidNotWriteAhead) {
-  EXPECT_FALSE(leaves_with_open_after(15s, false));
-}
+TEST_F(QuietSession, KeepsItBackLater) { EXPECT_FALSE(leaves_with_open_after(15s)); }
 
 TEST_F(QuietSession, KeepsItBackIfTheWordOnTheKeysIsStale) {
   EXPECT_FALSE(leaves_with_open_after(3min));
@@ -82,21 +79,13 @@ TEST_F(QuietSession, KeepsItBackIfAnotherInstanceCouldTakeIt) {
 }
 
 TEST_F(QuietSession, TakesOneThatItKeptBackToItsHostsReplacement) {
-  EXPECT_TRUE(request_after_replacement(15s, false).is_served);
+  EXPECT_TRUE(request_after_replacement(15s).is_served);
   EXPECT_EQ(at_second_.bytes, kRequest);
 }
 
 TEST_F(QuietSession, TakesAnyToThatReplacementAfterTwoMinutes) {
   EXPECT_TRUE(request_after_replacement(2min).is_served);
   EXPECT_EQ(at_second_.bytes, kRequest);
-}
-
-// A known issue: the promise is expected to fail.
-TEST_F(QuietSession, CanFailARequestIfItsHostHasJustBeenReplaced) {
-  const Outcome outcome = request_after_replacement(15s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(outcome.is_served), "is_served");
-  // For all that the client knows, the first host had it.
-  EXPECT_EQ(at_second_.bytes, 0U);
 }
 
 struct QuietSessionBeforeSteady : EarlierFounders, QuietSession {};

@@ -33,6 +33,10 @@ delay_ms = 12
 struct Tally {
   int open = 0;
   std::size_t bytes = 0;
+  // What the next stream sends.
+  std::size_t to_send = 0;
+  // While it is set, nothing is read. It holds what wakes the stream.
+  std::optional<Task> pause;
 };
 
 // An application that counts what it gets, and never ends its stream.
@@ -41,13 +45,19 @@ class Sink final : public Pipe {
   explicit Sink(Tally& tally) : tally_(tally) { ++tally_.open; }
   ~Sink() override { --tally_.open; }
 
-  Transfer read(MutableBytes /*into*/) override { return {Transfer::kWouldBlock}; }
+  Transfer read(MutableBytes into) override {
+    const std::size_t size = std::min(tally_.to_send, into.size());
+    std::ranges::fill(into.first(size), 0);
+    tally_.to_send -= size;
+    return {size > 0 ? Transfer::kDone : Transfer::kWouldBlock, size};
+  }
   Transfer write(ByteSpan bytes) override {
+    if (tally_.pause) return {Transfer::kWouldBlock};
     tally_.bytes += bytes.size();
     return {Transfer::kDone, bytes.size()};
   }
   void when_readable(Task /*task*/) override {}
-  void when_writable(Task /*task*/) override {}
+  void when_writable(Task task) override { tally_.pause = std::move(task); }
   void when_reset(Task task) override { reset = std::move(task); }
   void shut_down_writing() override {}
   void finish() override {}

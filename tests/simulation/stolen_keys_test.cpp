@@ -203,6 +203,38 @@ TEST_P(LongDrain, KeepsItsStreamsThoughItCannotPublish) {
   EXPECT_EQ(at_client.open, 1);
 }
 
+// An answer waits in the client, whose session then ends.
+struct PausedReader : StolenKeysInShortPeriods {
+  static constexpr std::size_t kAnswer = 50'000;
+
+  void SetUp() override {
+    at_thief.to_send = kAnswer;
+    at_client.pause.emplace();
+    visit(0, true);
+    run_for(5s);
+  }
+  void expect_answer_and_reset() {
+    ASSERT_EQ(at_client.open, 1);
+    client.process->defer(std::exchange(at_client.pause, std::nullopt).value());
+    run_for(1s);
+    EXPECT_EQ(std::tuple(at_client.bytes, at_client.open), std::tuple(kAnswer, 0));
+    const Acting acting(client.node);
+    EXPECT_EQ(inside<Client>(client).status()["active_sessions"], 0);
+  }
+};
+
+TEST_P(PausedReader, GetsItThoughTheHostIsGoneAndItsKeyExpires) {
+  kill(thief);
+  run_for(8min);
+  expect_answer_and_reset();
+}
+
+TEST_P(PausedReader, GetsItButKeepsNoPathToSupersededKeys) {
+  take_back();
+  EXPECT_LT(run_until([&] { return at_thief.open == 0; }), KeyWatch::kLife);
+  expect_answer_and_reset();
+}
+
 struct KeysThatRunOut : StolenKeys {
   KeysThatRunOut() : StolenKeys(2min, 1) {}
 };
@@ -357,6 +389,7 @@ INSTANTIATE_TEST_SUITE_P(EveryWay, LongDrain, every_way());
 INSTANTIATE_TEST_SUITE_P(EveryWay, KeysThatRunOut, every_way());
 INSTANTIATE_TEST_SUITE_P(EveryWay, OwnKeys, every_way());
 INSTANTIATE_TEST_SUITE_P(OneWay, BeforeProofsStart, testing::Values(Way::kPrivate));
+INSTANTIATE_TEST_SUITE_P(OneWay, PausedReader, testing::Values(Way::kPlain));
 INSTANTIATE_TEST_SUITE_P(OneWay, KeysThatStand, testing::Values(Way::kPlain));
 INSTANTIATE_TEST_SUITE_P(OneWay, KeysThatStandInShortPeriods, testing::Values(Way::kPrivate));
 

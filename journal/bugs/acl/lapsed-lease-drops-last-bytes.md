@@ -10,6 +10,6 @@ wrote only what its backend took at once. The other way, a read that the gate he
 **Fix.** The lease is as it was. A [reset waits behind the bytes](../../resets-behind-bytes.md) at a host too, as does the session's end, and a gate says when it is what holds up a read.
 Held bytes still pass only through the gate, and a revocation destroys the session that holds them.
 
-**Left.** A gate that stays shut for a minute cuts off the streams that are still open, with what they hold.
+**Left.** A gate that stayed shut for a minute cut off the streams that were still open, with what they held. That was [fixed later](../session/ending-drops-held-bytes.md).
 
 **Test.** `HeldStream.*`.

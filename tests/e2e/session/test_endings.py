@@ -266,6 +266,29 @@ def test_what_a_reset_follows_outlasts_its_readers_pause_on_every_way(lab, netwo
     assert connect.wait(PATIENCE) == 1
 
 
+def test_a_paused_reader_keeps_what_had_come_though_its_host_restarts(lab, network):
+    def answer(stream):
+        stream.sendall(bytes(1_000_000 if stream.recv(1) == b"?" else 1))
+
+    host, client = lab.host(network, {80: lab.backend(answer)}), lab.client(network)
+    address = host.address
+    paused = lab.enter_context(client.connect(address))
+    paused.sendall(b"?")
+    eventually(lambda: client.status()["buffered_bytes"] > 500_000)
+    host.kill()
+    host.start()
+    assert host.address == address
+    # The new process refuses to resume the session, and the client then stops asking.
+    time.sleep(3)
+    eventually(lambda: client.status()["visits_under_way"] == 0)
+    with client.connect(address) as stream:
+        stream.sendall(b"!")
+        assert read_all(stream) == bytes(1)
+    read_exactly(paused, 500_000)
+    with pytest.raises(ConnectionResetError):
+        read_all(paused)
+
+
 def test_connect_ends_when_its_output_is_closed_though_its_input_is_open(lab, network, client):
     def talk(stream):
         with suppress(OSError):

@@ -71,6 +71,17 @@ TEST_F(StreamGateTest, ItSaysWhenAStreamHasWaitedTooLong) {
   EXPECT_EQ(stuck, 1);
 }
 
+TEST_F(StreamGateTest, OneThatGoesOnWaitingDoesNotHideTheNext) {
+  int stuck = 0;
+  gate.on_stuck = [&] { ++stuck; };
+  block();
+  scheduler.advance(session::kPastResuming);
+  const auto first = std::exchange(pipe, gate.guard(std::make_unique<Endless>()));
+  block();
+  scheduler.advance(session::kPastResuming);
+  EXPECT_EQ(stuck, 2);
+}
+
 struct HeldStream : testing::Test {
   void SetUp() override {
     world.wrap_backend = [this](auto pipe) { return gate.guard(std::move(pipe)); };
@@ -108,6 +119,16 @@ TEST_F(HeldStream, KeepsAVisitorsLastBytesThoughItsClientLeaves) {
   talk.visitor.write(17);
   world.clock.advance(20ms);
   world.client.reset();
+  reopen();
+  EXPECT_EQ(talk.backend.received, 17U);
+  EXPECT_TRUE(talk.backend.saw_reset && !talk.backend.saw_end);
+}
+
+TEST_F(HeldStream, KeepsAVisitorsBytesThoughTheGateIsStuck) {
+  gate.on_stuck = [this] { world.host->end(); };
+  talk.visitor.write(17);
+  world.clock.advance(10min);
+  EXPECT_TRUE(talk.visitor.saw_reset);
   reopen();
   EXPECT_EQ(talk.backend.received, 17U);
   EXPECT_TRUE(talk.backend.saw_reset && !talk.backend.saw_end);

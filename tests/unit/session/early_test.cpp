@@ -110,7 +110,14 @@ enum class Bug { kNone, kHedgesClaimNothing, kAnyRunWillDo };
 // One visit. The owners do what Contact and Reception do, and all between them is hostile.
 class Race {
  public:
-  Race(std::uint64_t seed, bool harsh, Bug bug) : dice_(seed), harsh_(harsh), bug_(bug) {
+  Race(std::uint64_t seed, bool harsh, Bug bug, bool short_of_memory = false)
+      : dice_(seed), harsh_(harsh), bug_(bug) {
+    // So many senders hold so much that each may have less than a record.
+    for (int i = 0; short_of_memory && i < 1000; ++i)
+      others_
+          .emplace_back(
+              budget_, [] {}, SessionBudget::Share::Use::kSending)
+          .hold(5000);
     dice_.fill(noise_);
     visitor.peer = &backend;
     backend.peer = &visitor;
@@ -249,7 +256,8 @@ class Race {
   App backend{clock_, noise_, 9000, faults};
 
  private:
-  SessionBudget budget_;
+  SessionBudget budget_{8 * kMiB};
+  std::deque<SessionBudget::Share> others_;
   Bytes request_;
   std::unique_ptr<Pipe> pipe_;
   EarlyData early_{clock_, [this] { return request_; }};
@@ -262,13 +270,13 @@ class Race {
   std::deque<Timer> timers_;
 };
 
-void run_races(bool harsh) {
+void run_races(bool harsh, bool short_of_memory = false) {
   const std::uint64_t seeds = seeds_or(300);
   std::uint64_t head_starts = 0;
   std::uint64_t overtaken = 0;
   std::uint64_t finished = 0;
   for (std::uint64_t seed = 0; seed < seeds; ++seed) {
-    const Race race(seed, harsh, Bug::kNone);
+    const Race race(seed, harsh, Bug::kNone, short_of_memory);
     EXPECT_THAT(race.faults, IsEmpty()) << "seed " << seed;
     EXPECT_TRUE(harsh || (race.visitor.finished && race.backend.finished)) << "seed " << seed;
     head_starts += race.head_start ? 1 : 0;
@@ -282,6 +290,7 @@ void run_races(bool harsh) {
 
 TEST(EarlySimulation, EveryRequestArrivesOnceWhicheverAttemptWins) { run_races(false); }
 TEST(EarlySimulation, NoneArrivesTwiceThroughRestartsAndLongDelays) { run_races(true); }
+TEST(EarlySimulation, EveryRequestArrivesOnceThoughMemoryIsShort) { run_races(false, true); }
 
 TEST(EarlySimulation, CheckerSeesPlantedBugs) {
   for (const Bug bug : {Bug::kHedgesClaimNothing, Bug::kAnyRunWillDo}) {

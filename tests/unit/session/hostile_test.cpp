@@ -22,6 +22,8 @@ class Victim {
     cipher_.emplace(std::move(keys[0].send));
     session = std::make_unique<Session>(side, clock_, budget, circuit_->end(1), std::move(keys[1]),
                                         350ms);
+    // It would wait for its owner to attach that stream.
+    session->on_closed = [this] { session->reset(kFirst); };
     session->on_ended = [this] { ended = true; };
     session->on_open = [this](wire::StreamId, std::uint16_t) { ++dials; };
     if (side == Side::kClient) session->open(80);
@@ -208,6 +210,22 @@ TEST(Hostile, AnswersThatAreNeverAcknowledgedDoNotPileUp) {
     EXPECT_LT(victim.budget.held(), 3 * kMiB);
   }
   EXPECT_TRUE(victim.ended);
+}
+
+TEST(Hostile, NorDoConfirmations) {
+  ManualScheduler clock;
+  std::vector<std::string> faults;
+  const Bytes noise(1);
+  std::deque<App> backends;
+  Victim victim(Side::kHost);
+  for (std::uint32_t id = 0; id < 5000 && !victim.settle(); ++id) {
+    victim.session->attach(wire::StreamId{id},
+                           backends.emplace_back(clock, noise, 0, faults).connect());
+    victim.settle();
+    victim.send({frame::Reset{wire::StreamId{id}}, frame::Open{wire::StreamId{id + 1}, 80}});
+  }
+  EXPECT_TRUE(victim.ended);
+  EXPECT_GT(backends.size(), 2048U);
 }
 
 TEST(Hostile, RandomRecordsEndNothingButTheSession) {

@@ -301,7 +301,7 @@ TEST(Resume, AnEndedSessionSeeksNoCircuitWhileItsReaderPauses) {
   world.circuit->cut();
   world.clock.advance(1min);
   EXPECT_EQ(world.asks.size(), 1U);
-  EXPECT_EQ(world.recoveries, 1);
+  EXPECT_EQ(world.closings, 1);
   unread.visitor.read_only(kEndless);
   world.clock.advance(1s);
   EXPECT_TRUE(unread.visitor.finished);

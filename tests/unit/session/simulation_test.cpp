@@ -17,21 +17,22 @@ struct Weather {
   int circuit_faults = 0;
   bool second_circuits = false;
   bool purges = false;
+  // With `harsh`: there is memory for a few records at most.
+  bool starved = false;
 };
 
 class Trial {
  public:
   Trial(std::uint64_t seed, Weather weather)
-      : dice_(~seed),
-        weather_(weather),
-        limit_(weather.harsh && one_in(2) ? 100'000 + dice_.below(2 * kMiB) : 512 * kMiB),
-        world(some_shape(), seed, limit_) {
+      : dice_(~seed), weather_(weather), limit_(some_limit()), world(some_shape(), seed, limit_) {
     world.hedges = 1 + static_cast<int>(dice_.below(3));
   }
 
   void play() {
     for (int step = 0; step < 60 && world.client; ++step) {
       if (world.client->accepts_streams() && (step == 0 || one_in(12))) world.open(one_in(2));
+      if (weather_.starved && world.client->accepts_streams() && one_in(3))
+        world.open(one_in(2), dice_.below(3000));
       if (!world.talks.empty()) use(world.talks[dice_.below(world.talks.size())]);
       pass(dice_.between(0ms, one_in(10) ? 5s : 300ms));
       if (one_in(8) && weather_.circuit_faults-- > 0) spoil(*world.circuit);
@@ -50,6 +51,11 @@ class Trial {
  private:
   bool one_in(std::uint64_t count) { return dice_.below(count) == 0; }
   std::size_t some_size() { return dice_.below(std::size_t{2} << dice_.below(22)); }
+
+  std::size_t some_limit() {
+    if (weather_.starved) return dice_.below(std::size_t{1024} << dice_.below(8));
+    return weather_.harsh && one_in(2) ? 100'000 + dice_.below(2 * kMiB) : 512 * kMiB;
+  }
 
   PathShape some_shape() {
     return {dice_.between(1ms, 400ms), dice_.between(5us, 400us), 8 + dice_.below(3000)};
@@ -184,6 +190,20 @@ TEST(Simulation, EveryStreamOutlivesAFewFaultsOfTwoCircuits) {
 
 TEST(Simulation, RightBytesOrAResetWhateverHappensToTwoCircuits) {
   run_seeds({.harsh = true, .circuit_faults = 100, .second_circuits = true});
+}
+
+TEST(Simulation, RightBytesOrAResetWithHardlyAnyMemory) {
+  std::size_t finished = 0;
+  std::size_t reset = 0;
+  for (std::uint64_t seed = 0; seed < seeds_or(300); ++seed) {
+    Trial run(
+        seed,
+        {.harsh = true, .circuit_faults = 4, .second_circuits = seed % 2 == 0, .starved = true});
+    run.play();
+    EXPECT_THAT(run.world.faults, IsEmpty()) << "seed " << seed;
+    for (const Talk& talk : run.world.talks) ++(talk.visitor.finished ? finished : reset);
+  }
+  EXPECT_GT(std::min(finished, reset), 100U);
 }
 
 // Only a visitor that gives its stream up loses anything.

@@ -153,6 +153,72 @@ TEST_P(SlowReader, GetsWhatHadComeWhenThePathIsLost) {
   EXPECT_EQ(reader.received, std::min(size, kBaseWindow));
 }
 
+TEST_P(SlowReader, GetsWhatHadComeWhenItsOwnSideEndsTheSession) {
+  (&reader == &talk.visitor ? world.client : world.host)->end();
+  world.clock.advance(10min);
+  EXPECT_TRUE(writer.saw_reset);
+  reader.read_only(kEndless);
+  world.clock.advance(1s);
+  EXPECT_EQ(reader.received, std::min(size, kBaseWindow));
+}
+
+// The visitor has written, and the host has yet to reach the backend.
+struct SlowDial : testing::TestWithParam<std::function<void(World&)>> {
+  const Talk& write_and_break(bool awaited, std::size_t size) {
+    world.dial_time = 30s;
+    const Talk& talk = world.open(awaited, size);
+    world.clock.advance(1s);
+    GetParam()(world);
+    world.clock.advance(1s);
+    is_wanted = world.host && world.host->is_wanted({});
+    world.clock.advance(1min);
+    EXPECT_EQ(world.host_budget.held(), 0U);
+    EXPECT_THAT(world.faults, testing::IsEmpty());
+    return talk;
+  }
+
+  World world;
+  bool is_wanted = false;
+};
+
+INSTANTIATE_TEST_SUITE_P(EveryEnding, SlowDial,
+                         testing::Values([](World& world) { world.client->reset({}); },
+                                         [](World& world) { world.client.reset(); },
+                                         [](World& world) { world.host->end(); }));
+
+TEST_P(SlowDial, StillDeliversAConfirmedVisitorsBytes) {
+  const Talk& talk = write_and_break(false, 100);
+  EXPECT_TRUE(is_wanted);
+  EXPECT_EQ(talk.backend.received, 100U);
+  EXPECT_TRUE(talk.backend.saw_reset && !talk.backend.saw_end);
+}
+
+TEST_P(SlowDial, IsGivenUpIfTheVisitorWasNotConfirmed) {
+  EXPECT_EQ(write_and_break(true, 100).backend.received, 0U);
+  EXPECT_FALSE(is_wanted);
+}
+
+TEST_P(SlowDial, IsGivenUpIfThereIsNothingToDeliver) {
+  write_and_break(false, 0);
+  EXPECT_FALSE(is_wanted);
+}
+
+TEST(HeldReset, ThoseThatPileUpSendTheClientToAnotherSessionBeforeThisOneIsFull) {
+  World world;
+  while (world.client && world.client->accepts_streams()) {
+    Talk& talk = world.open();
+    talk.backend.read_only(0);
+    talk.visitor.write(10);
+    world.clock.advance(1s);
+    ASSERT_FALSE(talk.visitor.saw_reset) << world.talks.size();
+    talk.visitor.crash();
+    world.clock.advance(1s);
+  }
+  for (Talk& talk : world.talks) talk.backend.read_only(kEndless);
+  world.clock.advance(1s);
+  for (const Talk& talk : world.talks) EXPECT_EQ(talk.backend.received, 10U);
+}
+
 TEST(HeldReset, DoesNotKeepAFlushWaiting) {
   for (const std::size_t size : {300'000, 2'000'000}) {
     World world;

@@ -186,7 +186,7 @@ TEST(Streams, WhateverAHostSendsBringsAReceiptThatOutlastsABreak) {
       world.clock.advance(1s);
       reply(talk.backend);
       world.clock.advance(500ms);
-      world.host->abort();
+      world.host->end();
       world.clock.advance(1s);
       EXPECT_TRUE(talk.visitor.saw_reset);
       EXPECT_EQ(talk.visitor.confirmed.up_to(100), remote ? ReadState::kUnseen : ReadState::kRead);
@@ -322,7 +322,7 @@ TEST(Streams, AbortResetsBothEndsAtOnce) {
   World world;
   Talk& talk = world.open();
   world.clock.advance(1s);
-  world.host->abort();
+  world.host->end();
   world.clock.advance(180ms);
   EXPECT_TRUE(talk.visitor.saw_reset && talk.backend.saw_reset);
   EXPECT_FALSE(world.client || world.host);
@@ -457,6 +457,8 @@ TEST(Windows, PastTheBudgetTheServiceAndSessionThatHoldMostPay) {
   for (int i = 0; i < 9; ++i) {
     shares.emplace_back(sessions.emplace_back(&flooded), [&] { evicted += "x"; }).hold(100);
   }
+  EXPECT_EQ(evicted, "");
+  small.evict_excess();
   EXPECT_EQ(evicted, "xxx");
   EXPECT_EQ(host.held(), 950U);
 }

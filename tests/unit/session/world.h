@@ -45,6 +45,7 @@ class World {
     begin_host();
     host->start(circuit->end(1), std::move(keys[1]));
     client->on_ended = [this] { client.reset(); };
+    client->on_closed = [this] { ++closings, ++round_; };
     client->on_idle = [this] { ++idle_reports; };
     client->on_needs_circuit = [this] { asks.push_back(clock.now()), seek_circuit(); };
     client->on_clogged = [this] { leave_circuit(); };
@@ -129,6 +130,7 @@ class World {
 
   std::vector<Time> asks;
   int recoveries = 0;
+  int closings = 0;
   int resumes = 0;
   int idle_reports = 0;
 
@@ -156,7 +158,7 @@ class World {
     if (!reachable && client && round == round_) after(1s, [this, round] { introduce(round); });
     if (!reachable) return;
     if (!host || !host->may_resume()) {
-      if (!host && client && round == round_) client->abort();
+      if (!host && client && round == round_) client->end();
       return;
     }
     auto joined = std::make_shared<FakeCircuit>(clock, shape);
