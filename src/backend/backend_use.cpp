@@ -41,6 +41,7 @@ class BackendUse::Connection final : public Pipe {
       carried_ = now();
       // What waited in a buffer says nothing of the program.
       if (drained_) use_->record_->occupied = sent_ = carried_;
+      may_have_worker_ = true;
       if (!is(State::kUpgraded)) {
         turns_.take_response(ByteSpan(into).first(got.size));
         if (is(State::kUpgraded)) asked_ = carried_;
@@ -58,6 +59,8 @@ class BackendUse::Connection final : public Pipe {
     }
     const Transfer sent = pipe_->write(bytes);
     written_ += static_cast<std::int64_t>(sent.size);
+    if (sent.size > 0 && is(State::kIdle))
+      awaited_ = may_have_worker_ && std::max(asked_, sent_) > use_->cleared_;
     // A WebSocket has a worker from its start or never. Any byte of a request may take one.
     if (sent.size > 0 && !is(State::kUpgraded)) asked_ = now();
     if (sent.size > 0 && !is_ping(bytes)) carried_ = now();
@@ -112,7 +115,10 @@ class BackendUse::Connection final : public Pipe {
     const bool moved = taken > taken_ && has_baseline;
     taken_ = std::max(taken_, taken);
     seen_ = unread.seen;
-    if (moved && seen_) return Finding::kOccupied;
+    // A program that has hung with workers to spare still reads each whole request at once.
+    const bool was_behind = std::exchange(behind_, unread.bytes > 0);
+    if (moved && seen_ && (std::exchange(awaited_, false) || was_behind || !is(State::kAnswering)))
+      return Finding::kOccupied;
 
     const Time began = is(State::kIdle) ? std::max(asked_, sent_) : asked_;
     if (began <= use_->cleared_ || is(State::kAnswering)) return Finding::kNothing;
@@ -125,8 +131,10 @@ class BackendUse::Connection final : public Pipe {
     return is(State::kIdle) ? Finding::kNothing : Finding::kOccupied;
   }
 
+  // A backend may answer first, and read the request's body afterwards.
   bool is_between_requests() const {
-    return is(State::kIdle) && !ended_ && now() - carried_ >= kLeastIdle;
+    return is(State::kIdle) && !ended_ && now() - carried_ >= kLeastIdle &&
+           (taken_ == written_ || pipe_->left_unread().bytes == 0);
   }
 
   // Between requests it ends as a server would end it, since the last answer may be on its way yet.
@@ -172,6 +180,11 @@ class BackendUse::Connection final : public Pipe {
   // The most of that which a survey has found taken, and whether by the program itself.
   std::int64_t taken_ = 0;
   bool seen_ = false;
+  bool behind_ = false;
+  // One that is made while a probe is late gets a worker only after that probe.
+  bool may_have_worker_ = now() >= use_->surveyed_ + kStaleSurvey;
+  // The last worker may have been waiting for the present request.
+  bool awaited_ = false;
   // The last read left nothing in the kernel.
   bool drained_ = true;
   bool ended_ = false;

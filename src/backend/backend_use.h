@@ -27,8 +27,6 @@ class BackendUse {
 
   // A probe that was sent then has been answered.
   void note_answer(Time sent);
-  // Something that no connection here shows explains its silence.
-  void note_occupied() { record_->occupied = scheduler_.now(); }
   // It counts as open until that pipe is destroyed.
   void note_connection(Pipe& pipe);
   void note_unattended_callers(bool any) { record_->has_unattended_callers = any; }

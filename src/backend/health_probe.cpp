@@ -41,8 +41,9 @@ HealthProbe::HealthProbe(Loop& loop, const Backend& backend, std::function<Backe
 
 bool HealthProbe::wants_room() const {
   if (failure_) return false;
-  const int waited = unanswered_.value_or(0);
-  return failing_ || silent_ >= kOverdue || (waited >= kOverdue && waited < kLongestHold);
+  if (silent_ >= kOverdue) return true;
+  if (failing_) return *failing_ < kLongestHold;
+  return unanswered_ >= kOverdue && unanswered_ < kLongestHold;
 }
 
 void HealthProbe::tick() {

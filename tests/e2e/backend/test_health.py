@@ -9,7 +9,7 @@ import time
 from contextlib import ExitStack, contextmanager, suppress
 
 import pytest
-from harness import SocksError, echo, eventually, read_all, read_exactly, run
+from harness import PATIENCE, SocksError, echo, eventually, read_all, read_exactly, run
 from harness.replicas import Replicas, service_of, serving, visit
 from harness.servers import running
 
@@ -298,3 +298,29 @@ def test_a_mistaken_health_check_is_refused(network, tmp_path, flags, why):
     words = ["--network", network.file, "--state", tmp_path / "state"]
     assert why in run("serve", *words, *flags, status=2).stderr
     assert not (tmp_path / "state").exists()
+
+
+def test_a_health_page_that_fails_once_and_hangs_keeps_no_visitor_out(lab, network, client):
+    broken, refused, over = threading.Event(), threading.Event(), threading.Event()
+
+    def serve(stream):
+        path = stream.recv(1000).split()[1]
+        if path == b"/health" and refused.is_set():
+            return over.wait()
+        fails = path == b"/health" and broken.is_set()
+        if fails:
+            refused.set()
+        stream.sendall(b"HTTP/1.1 %d X\r\nConnection: close\r\n\r\nok" % (503 if fails else 200))
+        while path == b"/feed" and not over.wait(0.1):
+            stream.sendall(b".")
+
+    host = lab.host(network, {80: lab.backend(serve)}, "--health=80=/health")
+    lab.callback(over.set)
+    with client.connect(host.address) as feed:
+        feed.sendall(b"GET /feed HTTP/1.1\r\n\r\n")
+        assert feed.recv(1)
+        broken.set()
+        assert refused.wait(PATIENCE)
+        time.sleep(1)
+        url = f"http://{host.address}/"
+        eventually(lambda: client.curl(url, "--max-time", 5).stdout == b"ok", "a visit", 40)

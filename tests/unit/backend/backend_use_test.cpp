@@ -115,6 +115,66 @@ TEST_F(BackendUseTest, AConnectionBetweenRequestsEndsCleanlyAndFailsALateRequest
   EXPECT_EQ(pipe->reading(), ReadState::kLost);
 }
 
+TEST_F(BackendUseTest, AnUploadThatIsAnsweredBeforeItIsReadIsNotBetweenRequests) {
+  send("PUT / HTTP/1.1\r\nContent-Length: 1\r\n\r\n1");
+  receive("HTTP/1.1 202 Accepted\r\nContent-Length: 0\r\n\r\n");
+  behind = {.bytes = 1, .seen = true};
+  scheduler.advance(3s);
+  use->close_idle();
+  EXPECT_TRUE(is_open);
+  behind.bytes = 0;
+  use->close_idle();
+  EXPECT_FALSE(is_open);
+}
+
+// The probe is late, and the backend's program reads whatever it is sent.
+struct LateProbe : BackendUseTest {
+  bool next_survey_explains() {
+    scheduler.advance(250ms);
+    use->survey();
+    return use->record().occupied.load() == scheduler.now();
+  }
+  void begin() {
+    behind.seen = true;
+    EXPECT_FALSE(next_survey_explains());
+  }
+  bool a_request_explains_silence() {
+    await_backend();
+    send(kGet);
+    return next_survey_explains();
+  }
+};
+
+TEST_F(LateProbe, ReadingANewVisitorsRequestExplainsNothing) {
+  begin();
+  pipe = BackendUse::follow(use, std::make_unique<FarEnd>(*this), 0);
+  EXPECT_FALSE(next_survey_explains());
+  EXPECT_FALSE(a_request_explains_silence());
+}
+
+TEST_F(LateProbe, NorDoesReadingOneOnAConnectionThatLeftAWorkerFree) {
+  answer_a_probe();
+  begin();
+  EXPECT_FALSE(a_request_explains_silence());
+}
+
+TEST_F(LateProbe, OneThatTheLastWorkerMayHaveWaitedForDoesOnce) {
+  begin();
+  EXPECT_TRUE(a_request_explains_silence());
+  EXPECT_FALSE(a_request_explains_silence());
+}
+
+TEST_F(LateProbe, SoDoesEachStepThroughARequestThatWasWaiting) {
+  answer_a_probe();
+  begin();
+  behind.bytes = kGet.size();
+  EXPECT_FALSE(a_request_explains_silence());
+  for (const std::size_t left : {5, 0}) {
+    behind.bytes = left;
+    EXPECT_TRUE(next_survey_explains());
+  }
+}
+
 TEST_F(BackendUseTest, AWebSocketIsCutOnlyIfItCarriesNothingAndAnotherHostIsWell) {
   await_backend();
   send(kGet);
