@@ -37,5 +37,7 @@ Tag seal_once(const Secret& key, const Nonce& nonce, ByteSpan associated, ByteSp
                              ByteSpan in, MutableBytes out, Tag tag);
 // From libgcrypt, whose OCB is quicker. Null unless this is an x86-64 with AES instructions.
 std::unique_ptr<Key> expand_ocb_x86(const Secret& key);
+// Whether that works. The first call starts libgcrypt, which aborts unless it can open a file.
+bool start_ocb_x86();
 
 }  // namespace lh::aead

@@ -7,10 +7,6 @@
 namespace lh::aead {
 namespace {
 
-// Called no sooner than needed: a node that moves no bulk data has none of the library resident.
-// It sets no mode, since inside an application those are the application's. FIPS mode has no OCB.
-bool start_gcrypt() { return gcry_check_version(nullptr) != nullptr && !gcry_fips_mode_active(); }
-
 class OcbKey final : public Key {
  public:
   explicit OcbKey(const Secret& key) {
@@ -50,14 +46,22 @@ class OcbKey final : public Key {
 
 }  // namespace
 
+// It sets no mode, since inside an application those are the application's. FIPS mode has no OCB.
+bool start_ocb_x86() {
+  static const bool kUsable = __builtin_cpu_supports("aes") &&
+                              gcry_check_version(nullptr) != nullptr && !gcry_fips_mode_active();
+  return kUsable;
+}
+
 std::unique_ptr<Key> expand_ocb_x86(const Secret& key) {
-  static const bool kUsable = __builtin_cpu_supports("aes") && start_gcrypt();
-  return kUsable ? std::make_unique<OcbKey>(key) : nullptr;
+  return start_ocb_x86() ? std::make_unique<OcbKey>(key) : nullptr;
 }
 
 }  // namespace lh::aead
 
 #else
+
+bool lh::aead::start_ocb_x86() { return false; }
 
 std::unique_ptr<lh::aead::Key> lh::aead::expand_ocb_x86(const Secret& /*key*/) { return nullptr; }
 

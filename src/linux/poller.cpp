@@ -14,6 +14,7 @@
 
 #include "base/error.h"
 #include "base/file_descriptor.h"
+#include "crypto/aead.h"
 #include "linux/local_readers.h"
 #include "linux/system_socket.h"
 
@@ -72,6 +73,9 @@ struct Poller::State {
 };
 
 Poller::Poller(SystemLoop& loop) : loop_(loop), state_(std::make_unique<State>()) {
+  // A file is sure to be free now, and may not be when a stream first needs this cipher.
+  close(opened(eventfd(0, EFD_CLOEXEC)));
+  aead::start_ocb_x86();
   state_->bell = opened(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
   on_each_record(state_->records.emplace_back(loop, state_->bell), [](const auto& /*count*/) {});
   state_->readers.emplace(loop, open_diagnostics);
