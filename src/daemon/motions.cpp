@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "authority/decide.h"
 #include "authority/motions.h"
 #include "base/error.h"
 #include "crypto/key_file.h"
@@ -97,18 +98,20 @@ void check_families_suffice(const Authority& authority, const wire::Motion& moti
   check_families_suffice(state, authority.motions(), motion);
 }
 
-// Completes a motion from the roster.
-void complete(const Roster& roster, wire::Motion& motion) {
-  if (auto* swap = std::get_if<wire::ReplaceAuthority>(&motion)) {
-    const auto sits = [&](const NodeId& id) {
-      return find_by_id(roster.authorities(), id) != nullptr;
-    };
-    if (!swap->leaving && swap->joining && sits(swap->joining->id))
-      swap->leaving = swap->joining->id;
-    if (swap->leaving && !sits(*swap->leaving)) {
-      throw Error("no authority has that id; it may have been voted out already");
-    }
+// To add an authority that sits is to give it a new card. But a withdrawal may be of the very
+// motion that seated it, or that removed it.
+void complete(const Roster& roster, wire::Motion& motion, bool withdrawn) {
+  auto* swap = std::get_if<wire::ReplaceAuthority>(&motion);
+  if (swap == nullptr) return;
+  const auto card_of = [&](const NodeId& id) { return find_by_id(roster.authorities(), id); };
+  const bool was_added = withdrawn && may_have_been_carried(roster.state(), motion, 0);
+  if (!swap->leaving && swap->joining) {
+    const AuthorityCard* sitting = card_of(swap->joining->id);
+    if (sitting != nullptr && !(was_added && *sitting == *swap->joining))
+      swap->leaving = sitting->id;
   }
+  if (!withdrawn && swap->leaving && card_of(*swap->leaving) == nullptr)
+    throw Error("no authority has that id; it may have been voted out already");
 }
 
 Json vote_json(const Authority& authority, std::string_view outcome) {
@@ -198,9 +201,10 @@ void answer_votes(ControlServer& control, Authority& authority) {
     Bytes bytes(text.size() / 2);
     auto motion = from_hex(text, bytes) ? wire::decode<wire::Motion>(bytes) : std::nullopt;
     if (!motion) throw UsageError("that is not a motion");
-    complete(authority.roster(), *motion);
+    const bool withdrawn = request.value("withdraw", false);
+    complete(authority.roster(), *motion, withdrawn);
     try {
-      (request.value("withdraw", false) ? withdraw : support)(authority, *motion, reply);
+      (withdrawn ? withdraw : support)(authority, *motion, reply);
     } catch (const UnknownOutcome& doubt) {
       reply.fail("unknown", doubt.what());
     }

@@ -1,5 +1,6 @@
 """Authorities whose disks, clocks or operators let them down, and what they say of each other."""
 
+import json
 import os
 import resource
 import shutil
@@ -45,6 +46,25 @@ def test_an_authority_with_a_full_disk_is_not_counted_as_voting(lab):
 
     resource.prlimit(full.pid, resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY,) * 2)
     eventually(lambda: len(seen_by(others[0])["authorities"]) == 3, "the removal")
+
+
+def test_a_change_of_authorities_that_is_withdrawn_too_late_was_carried(lab):
+    network = lab.network(relays=12, authorities=1)
+    (founder,) = network.authorities()
+    folder, command = newcomer(lab, network)
+    new = lab.daemon(*command, folder=folder)
+
+    def withdraw(*motion):
+        words = ["authority", "vote", "--state", founder.state, *motion, "--withdraw", "--json"]
+        return json.loads(run(*words, status=1).stdout)["error"]
+
+    vote([founder], "add", folder / "card")
+    eventually(lambda: len(seen_by(founder)["authorities"]) == 2, "the newcomer's seat")
+    assert withdraw("add", folder / "card") == "carried"
+    leaving = eventually(lambda: len(seen_by(new)["authorities"]) == 2 and new.status()["id"])
+    vote([founder, new], "remove", leaving)
+    eventually(lambda: len(seen_by(founder)["authorities"]) == 1, "the removal")
+    assert withdraw("remove", leaving) == "carried"
 
 
 def test_the_signer_of_a_needless_draft_votes_again(lab):
