@@ -16,6 +16,8 @@ namespace {
 
 constexpr std::size_t kBlock = std::size_t{64} << 10;
 constexpr Duration kPatience = 10s;
+// Sockets show reading only in steps of up to 660 kB. This allows for 1 kB/s.
+constexpr Duration kLongestStep = 11min;
 
 }  // namespace
 
@@ -32,6 +34,8 @@ struct AnswerFinisher::Answer {
   std::size_t size = 0;
   std::size_t sent = 0;
   bool is_whole = false;
+  // Its socket is full when it comes, so each write shows that the visitor has read.
+  Time last_read = Time::min();
   std::unique_ptr<Socket> host;
   PollPauses pauses;
   Timer next_look;
@@ -73,12 +77,21 @@ void AnswerFinisher::receive(Place answer) {
   answer->host = loop_.adopt(given.release());
   answer->host->reset_on_close(true);
   answer->host->when_writable([this, answer] { send(answer); });
+  make_room();
+}
+
+// Of those who have stopped, the oldest has had the longest time to show otherwise.
+void AnswerFinisher::make_room() {
+  const auto claim = [stopped = loop_.now() - kLongestStep](const Answer& answer) {
+    return answer.size == 0 ? Time::max() : std::max(answer.last_read, stopped);
+  };
   std::size_t held = 0;
   for (const Answer& each : answers_) held += each.size;
-  while (held > kMostBytes || answers_.size() > kMostAnswers) {
+  while (held > kMostBytes) {
     log::warning("a visitor of a server that has ended is dropped, to make room for another");
-    held -= answers_.front().size;
-    answers_.pop_front();
+    const auto weakest = std::ranges::min_element(answers_, {}, claim);
+    held -= weakest->size;
+    answers_.erase(weakest);
   }
 }
 
@@ -98,6 +111,7 @@ void AnswerFinisher::send(Place answer) {
     return;
   }
   answer->sent += put.size;
+  if (put.size > 0) answer->last_read = loop_.now();
   answer->host->when_writable([this, answer] { send(answer); });
 }
 

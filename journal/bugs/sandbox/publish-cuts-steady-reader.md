@@ -10,7 +10,7 @@ grows the visitor's socket, the session's window and the host's socket to megaby
 **Fix.** After those 60 s `run` reads the rest of the answer into memory, and waits no longer for that visitor. As it ends, it passes the rest and the host's socket
 to the client (`AnswerFinisher`), and exits 121. The client is in another unit, holds up no restart, and has no timer for them.
 
-**Cost.** Up to 256 MiB and 256 answers in the client, which drops the oldest to make room. So a crowd of stalled visitors can push out a slow one.
+**Cost.** Up to 256 MiB in the client. [Another entry](stalled-visitors-push-out-slow-one.md) says who goes when that is full.
 The visitor is still cut off if the client stops, is absent or is of 0.4.0.
 
 **A connection with no end.** If a process that the server left behind kept the connection open, or the server had reset it, `run` found no end to hand over, and cut the visitor off.
