@@ -53,6 +53,10 @@ So this design can make the loss rarer, but ends it only by risking the owner's 
 
 **Again for 0.5.0.** No new way was found. A process that only accepts and names callers would pass the test, which pauses just the forward. But it would need a processor within the same 40 ms, and the forward already does nothing else.
 
+**Again after 0.5.0.** The idea was that a listener's own options might keep its acknowledgement from reaching the caller, or make it drop the FIN for lack of memory.
+As an ordinary user on 7.3, with backlogs of 0 and 16, the caller's socket was a stub with no user after 0.3 s in all 42 trials: `IP_TTL` 1, `SO_DONTROUTE`, the least `SO_SNDBUF`, `TCP_CORK`, `TCP_FASTOPEN`,
+and the least buffers with a high `SO_RCVLOWAT`, or with `TCP_SAVE_SYN` and `TCP_DEFER_ACCEPT`. The kernel refuses this user a filter on purpose, so no other way to load one was sought.
+
 **Done.** A forward says as it starts if this system cannot name a closed caller.
 
 **Test.** `test_local_users.py::test_a_forward_says_at_its_start_if_it_cannot_name_a_closed_caller`, and `test_local_users.py::test_a_forward_knows_who_closed_where_the_kernel_does_not_say`, an expected failure.
