@@ -22,7 +22,7 @@ The cross build is about 275 files, and took 18 CPU minutes on a loaded machine.
 - **Wine does name a socket's owner, but only once the owner has used the socket.** The trial took it to name nobody. A listener now waits up to 100 ms for a caller's first bytes, without which `--forward` failed 10 of 10 times there. So keys, names and `browse` can be tested with a Windows caller, and a Linux caller is the unknown one. It takes a millisecond for each socket on the machine, so the tests have a network namespace of their own.
 - Two starts in about 3,500 printed nothing. The one with a message was wine's `crypt32.dll` failing to load. With no address randomisation none of 3,000 failed, which proves little. The tests run so, and the program no longer needs that DLL.
 - A client that is killed just as a stream opens can leave that socket open in `wineserver`, with no process behind it: twice in 37 kills. Put to sleep first, it gave a reset in all of 120, so the test does that.
-- Wine has no `SIO_TCP_INFO`, so `delivery` has never seen a real answer. It is written so that a wrong guess about retransmitted bytes says "done" early, and cannot hold a stream open. `selftest` checks both ways.
+- Wine has no `SIO_TCP_INFO`, so `delivery` has never seen a real answer. [An entry](bugs/windows/reset-discards-unread-bytes.md) says how it is kept safe.
 
 ## The browser, unconfined
 

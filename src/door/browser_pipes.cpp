@@ -77,6 +77,7 @@ class BrowserPipes::Watched final : public Pipe {
   void when_writable(Task task) override { browser_->when_writable(std::move(task)); }
   void when_reset(Task task) override { browser_->when_reset(std::move(task)); }
   Delivery delivery() const override { return browser_->delivery(); }
+  bool is_sending() const override { return browser_->is_sending(); }
 
  private:
   // It has never led to a client.

@@ -69,6 +69,9 @@ class Door::Passage {
     });
   }
 
+  // Windows repeats a refused dial for 2 s, and another user may take the port meanwhile.
+  void stop_dialling() { dialling_.reset(); }
+
   Outflow wind_up() {
     if (!opened_) return Outflow::kAwaitsReader;
     const Outflow outflow = pump_->wind_up(Splice::kNear);
@@ -163,6 +166,7 @@ Door::~Door() = default;
 
 void Door::ask() {
   endpoint_.reset();
+  for (Passage& passage : passages_) passage.stop_dialling();
   Json request{{"command", "door"}, {"streams", kind_ == Kind::kStreams}};
   if (!name_.empty()) request["name"] = name_;
   if (!first_address_.empty()) request["address"] = first_address_;

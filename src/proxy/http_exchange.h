@@ -35,6 +35,7 @@ class HttpExchange final : public Pipe {
   void when_reset(Task task) override;
   void finish() override;
   Delivery delivery() const override;
+  bool is_sending() const override { return application_ && application_->is_sending(); }
 
   std::optional<BrowserHeaders> browser;
 

@@ -85,6 +85,8 @@ class Socket {
   // A write gives bytes only to this machine's kernel. Report no success before kDone, and do not
   // close before it: the kernel soon gives up on a closed socket whose reader has paused.
   virtual Delivery delivery() const = 0;
+  // Whether a reset would now discard bytes that were written.
+  virtual bool is_sending() const { return delivery() == Delivery::kPending; }
   // Whether the program at the other end has read all that was written. That can be seen only on
   // this machine, and only after `follow_reader`, which must come before the end.
   virtual ReadState reading() { return unseen_reading(delivery()); }

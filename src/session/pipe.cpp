@@ -21,6 +21,7 @@ class SocketPipe final : public Pipe {
   void shut_down_writing() override { socket_->shut_down_writing(); }
   void finish() override { socket_->reset_on_close(false); }
   Delivery delivery() const override { return socket_->delivery(); }
+  bool is_sending() const override { return socket_->is_sending(); }
   ReadState reading() override { return socket_->reading(); }
   void ask(std::uint64_t /*offset*/) override { socket_->follow_reader(); }
   Unread left_unread() override { return socket_->left_unread(); }

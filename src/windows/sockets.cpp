@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "system/acceptor.h"
+#include "system/reader_pace.h"
 #include "windows/named_pipe.h"
 #include "windows/tcp_table.h"
 #include "windows/winsock.h"
@@ -24,7 +25,7 @@ int size_of(ByteSpan bytes) {
 
 class TcpSocket final : public Socket {
  public:
-  TcpSocket(SystemLoop& loop, int descriptor) : watch_(loop, descriptor) {}
+  TcpSocket(SystemLoop& loop, int descriptor) : loop_(loop), watch_(loop, descriptor) {}
 
   Transfer read(MutableBytes into) override {
     const int size = recv(descriptor(), reinterpret_cast<char*>(into.data()), size_of(into), 0);
@@ -35,6 +36,8 @@ class TcpSocket final : public Socket {
     const Transfer put =
         outcome(send(descriptor(), reinterpret_cast<const char*>(bytes.data()), size_of(bytes), 0));
     written_ += put.size;
+    if (put.status == Transfer::kDone) pace_.took(loop_.now());
+    if (put.status == Transfer::kWouldBlock) pace_.is_behind(loop_.now());
     return put;
   }
   void when_readable(Task task) override { watch_.when(Watch::kReadable, std::move(task)); }
@@ -46,10 +49,22 @@ class TcpSocket final : public Socket {
   Delivery delivery() const override {
     if (was_reset()) return Delivery::kLost;
     const auto now = info();
-    const bool is_sending = now && now->State >= TCPSTATE_ESTABLISHED &&
-                            now->State != TCPSTATE_FIN_WAIT_2 && now->State != TCPSTATE_TIME_WAIT;
-    const bool owes = is_sending && (now->BytesInFlight > 0 || now->BytesOut < written_);
-    return owes ? Delivery::kPending : Delivery::kDone;
+    const bool is_open = now && now->State >= TCPSTATE_ESTABLISHED &&
+                         now->State != TCPSTATE_FIN_WAIT_2 && now->State != TCPSTATE_TIME_WAIT;
+    return is_open && has_more_to_send({written_, now->BytesOut, now->BytesRetrans,
+                                        now->BytesInFlight, now->SndWnd >= now->Mss})
+               ? Delivery::kPending
+               : Delivery::kDone;
+  }
+  // At a reset, Windows discards even what has arrived, unless it has been read.
+  bool is_sending() const override {
+    if (was_reset()) return false;
+    const auto now = info();
+    if (delivery() == Delivery::kPending || (now && now->SndWnd == 0 && written_ > 0)) {
+      pace_.is_behind(loop_.now());
+      return true;
+    }
+    return pace_.may_be_reading(loop_.now());
   }
 
   void shut_down_writing() override { shutdown(descriptor(), SD_SEND); }
@@ -112,8 +127,10 @@ class TcpSocket final : public Socket {
     return known ? std::optional(got) : std::nullopt;
   }
 
+  SystemLoop& loop_;
   Watch watch_;
   std::uint64_t written_ = 0;
+  mutable ReaderPace pace_;
   // An error may be reported only once, and a reader would then see a clean end.
   mutable bool failed_ = false;
 };

@@ -20,6 +20,7 @@ namespace lh {
 namespace {
 
 constexpr Duration kPatience = 10s;
+constexpr Duration kHalfClosedFor = 330s;
 
 void expect(bool holds, const std::string& otherwise) {
   if (!holds) throw Error(otherwise);
@@ -97,6 +98,39 @@ void check_reset(const Path& /*folder*/) {
   expect(pair.read_all().status == Transfer::kFailed, "it looked like a clean end");
 }
 
+// The reader takes a quarter every 300 ms.
+void check_bytes_before_reset(const Path& /*folder*/) {
+  Connection pair;
+  const std::size_t sent = pair.fill();
+  const Time began = pair.loop.now();
+  std::size_t got = 0;
+  Bytes block(4 << 10);
+  const auto may_reset = [&] {
+    const bool is_due = !pair.writer->is_sending();
+    const std::size_t wanted = sent * ((pair.loop.now() - began) / 300ms) / 4;
+    for (std::size_t size = 1; size > 0 && got < wanted; got += size)
+      size = pair.reader->read(block).size;
+    return is_due;
+  };
+  await(pair.loop, may_reset, "the reset was held back for good");
+  expect(got == sent, fmt::format("it left after {} of {} bytes were read", got, sent));
+}
+
+// Older releases of Windows end such a connection after two or five minutes.
+void check_half_closed(const Path& /*folder*/) {
+  Connection pair;
+  pair.writer->write(bytes_of("a reply"));
+  pair.writer->shut_down_writing();
+  for (const Time end = pair.loop.now() + kHalfClosedFor; pair.loop.now() < end;)
+    std::this_thread::sleep_for(1s);
+  expect(pair.reader->write(bytes_of("?")).size == 1, "it could no longer send");
+  const Transfer got = pair.read_all();
+  expect(got.status == Transfer::kEnded && got.size == 7, "it lost what it had not read");
+  ByteArray<1> byte{};
+  await(
+      pair.loop, [&] { return pair.writer->read(byte).size == 1; }, "what it sent did not arrive");
+}
+
 void check_unread_reset(const Path& /*folder*/) {
   Connection pair;
   bool heard = false;
@@ -111,6 +145,9 @@ void check_delivery(const Path& /*folder*/) {
   Connection pair;
   pair.fill();
   expect(pair.writer->delivery() == Delivery::kPending, "Windows does not say what is on its way");
+  // Windows meanwhile probes the closed window, and may count those bytes as sent.
+  std::this_thread::sleep_for(3s);
+  expect(pair.writer->delivery() == Delivery::kPending, "they did once the reader had paused");
 }
 
 void check_caller(const Path& /*folder*/) {
@@ -175,24 +212,28 @@ void check_children(const Path& /*folder*/) {
 struct Check {
   std::string_view promise;
   void (*run)(const Path& folder);
+  bool is_long = false;
 };
 constexpr auto kChecks = std::to_array<Check>({
     {"a clean end brings every byte", check_clean_end},
     {"a reset is no clean end", check_reset},
+    {"a reset waits for a reader who is behind", check_bytes_before_reset},
     {"a reset is noticed with bytes unread", check_unread_reset},
     {"bytes on their way do not count as delivered", check_delivery},
     {"a caller's user is known", check_caller},
     {"state is whole, private and locked, in any script", check_state},
     {"the control pipe is its owner's alone", check_control},
     {"a browser or transport ends with Lanternhouse", check_children},
+    {"a reader may pause for minutes after the end has been sent", check_half_closed, true},
 });
 
-int run_checks(const Arguments& /*arguments*/) {
+int run_checks(const Arguments& arguments) {
   const Path folder = std::filesystem::temp_directory_path() /
                       fmt::format("lanternhouse-selftest-{}", GetCurrentProcessId());
   make_private_folder(folder);
   int status = 0;
   for (const Check& check : kChecks) {
+    if (check.is_long && !arguments.flag("long")) continue;
     try {
       check.run(folder);
       print_line(fmt::format("ok      {}", check.promise));
@@ -214,6 +255,7 @@ Command selftest_command() {
               "Check that this Windows does what Lanternhouse relies on.\n"
               "It contacts nobody. This program has been tested only under wine, on Linux.",
           .example = "lanternhouse selftest",
+          .options = {{"long", "", "Add a check that takes six minutes", Option::kSwitch}},
           .run = run_checks};
 }
 

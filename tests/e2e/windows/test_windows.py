@@ -7,6 +7,7 @@ import socket
 import struct
 import subprocess
 import threading
+import time
 import zipfile
 
 import pytest
@@ -61,7 +62,7 @@ def from_the_guide(wine, address=""):
 def test_the_selftest_fails_only_in_what_wine_lacks(wine):
     selftest, _ = from_the_guide(wine)
     lines = wine.run(*selftest, status=1).splitlines()
-    assert len(lines) == 8 and [line for line in lines if not line.startswith("ok ")] == [
+    assert len(lines) == 9 and [line for line in lines if not line.startswith("ok ")] == [
         "FAILED  bytes on their way do not count as delivered: "
         "Windows does not say what is on its way"
     ]
@@ -151,6 +152,23 @@ def test_a_reset_is_never_a_clean_end_in_either_direction(wine, lab, network):
         client.kill()
         stream.settimeout(10)
         read_all(stream)
+
+
+def test_a_reset_leaves_the_reader_time_for_the_bytes_before_it(wine, lab, network):
+    """Windows discards what is unread at a reset."""
+
+    def answer_and_reset(stream):
+        stream.sendall(stream.recv(1))
+        reset(stream)
+
+    address = lab.host(network, {80: lab.backend(answer_and_reset)}).address
+    with wine.client(lab, network).connect(address) as stream:
+        began = time.monotonic()
+        stream.sendall(b"?")
+        assert stream.recv(1) == b"?"
+        with pytest.raises(ConnectionResetError):
+            stream.recv(1)
+        assert time.monotonic() - began > 1.5
 
 
 def test_a_stream_outlasts_the_death_of_its_guard(wine, lab):
