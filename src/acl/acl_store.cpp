@@ -55,9 +55,15 @@ void AclStore::configure(StoredService& found, bool on_trial) {
     revoked_file_ = open(service_file(state_, service_, ".revoked"), found.revoked);
     hosts_file_ = open(service_file(state_, service_, ".hosts"), found.hosts);
   }
-  if (restores) record_->restore(std::move(found.decisions), found.revoked);
   record_->set_service(found.identity->key());
-  if (restores) record_->restore(copied);
+  if (restores) {
+    // Those that it has met while the service had no list.
+    const Hosts met = record_->hosts();
+    record_->restore(std::move(found.decisions), found.revoked);
+    record_->set_service(found.identity->key());
+    record_->restore(copied);
+    for (const std::uint32_t host : met) record_->note_hearsay(host);
+  }
   record_->set_generation(found.identity->terms().generation, scheduler_.wall());
   if (restores && !state_.empty()) record_->drop_doubted_except(found.revoked);
   // `add` is a command, and allows the keys that the last one lacked. No file does.

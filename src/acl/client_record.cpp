@@ -144,7 +144,8 @@ void ClientRecord::narrow(const ClientKeys& keys) {
 }
 
 void ClientRecord::allow(const DhPublic& key) {
-  lifted_.merge(revocations_.against(key));
+  // Even the entry that a host of 0.4.1 has lifted, since later keys make that count again.
+  lifted_.merge(revocations_.about(key));
   std::erase(kept_.struck, key);
   std::erase_if(kept_.unfinished, [&](const NamedClient& one) { return one.key == key; });
   if (!is_in(allowed_in_this_run_, key)) allowed_in_this_run_.push_back(key);
@@ -194,18 +195,24 @@ void ClientRecord::merge_earlier(Revocations::List revocations) {
   std::erase_if(revocations, std::bind_front(&Revocations::covers, Revocations(kept_.doubted)));
   const Revocations earlier(revocations);
   for (const DhPublic& key : allowed_in_this_run_)
-    version_ += lifted_.merge(earlier.against(key)) ? 1 : 0;
+    version_ += lifted_.merge(earlier.about(key)) ? 1 : 0;
   merge(revocations);
 }
 
 void ClientRecord::note_host(std::uint32_t host) {
-  if (mode_ != Mode::kListed || is_in(kept_.hosts, host) || kept_.hosts.size() >= kMostHosts)
-    return;
+  if (is_in(kept_.hosts, host) || kept_.hosts.size() >= kMostHosts) return;
   kept_.hosts.push_back(host);
   ++version_;
 }
 
-void ClientRecord::forget_host(std::uint32_t host) { version_ += std::erase(kept_.hosts, host); }
+void ClientRecord::note_hearsay(std::uint32_t host) {
+  if (std::ranges::count(kept_.given_up, host, &InstanceId::host) == 0) note_host(host);
+}
+
+void ClientRecord::forget_host(std::uint32_t host) {
+  version_ += std::erase(kept_.hosts, host);
+  if (std::ranges::count(kept_.given_up, host, &InstanceId::host) == 0) set_given_up({host}, true);
+}
 
 void ClientRecord::set_given_up(const InstanceId& run, bool given_up) {
   if (is_given_up(run) == given_up) return;

@@ -37,10 +37,11 @@ struct ClientDecisions {
   Revocations::List lifted;
   Revocations::List doubted;
   std::optional<KeyGeneration> generation;
-  // This host, and all that it has ever met. Under another address they have other numbers.
+  // This host, and all that it has ever heard of. Under another address they have other numbers.
   Digest service;
   Hosts hosts;
-  // The runs that the operator has given up, which a descriptor may still list. Oldest first.
+  // The runs that the operator has given up, which a descriptor may still list. Oldest first. Each
+  // host that was given up has one, whose `start` is 0 if no run of it was known.
   std::vector<InstanceId> given_up;
   LH_FIELDS(setting, named, struck, missing, unfinished, revocations, own, lifted, doubted,
             generation, service, hosts, given_up)
@@ -97,6 +98,7 @@ class ClientRecord final : public SharedRecord {
   void merge_earlier(Revocations::List revocations) override;
   const Hosts& hosts() const override { return kept_.hosts; }
   void note_host(std::uint32_t host) override;
+  void note_hearsay(std::uint32_t host) override;
   void forget_host(std::uint32_t host) override;
   void set_given_up(const InstanceId& run, bool given_up) override;
   bool is_given_up(const InstanceId& run) const override;

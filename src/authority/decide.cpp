@@ -12,6 +12,7 @@
 #include "roster/parameters.h"
 #include "scanner/capacity_steps.h"
 #include "wire/codec.h"
+#include "wire/kept_rings.h"
 
 namespace lh {
 namespace {
@@ -299,12 +300,21 @@ class Drafter {
     for (wire::Change& change : due) make(std::move(change));
   }
 
-  // The last ring is kept for deriving others from, and so is the one before a late ring.
+  // The last ring is kept for deriving others from, and so is the one before a late ring. Any other
+  // is kept for the notes that hosts left on the derived ring before the next was announced. That
+  // needs every report, so that no authority of an earlier release works out another entry.
   void drop_rings() {
+    const bool keeps_notes = std::ranges::all_of(reports_, [](const wire::SignedReport& one) {
+      return one.report.extensions.get<wire::KeepsRings>().has_value();
+    });
     const std::vector<RingPtr> rings = edit_.rings;
     for (std::size_t i = 0; i + 1 < rings.size(); ++i) {
       const RingRecord& after = rings[i + 1]->record();
       const bool late = after.announced >= calendar_.overdue(after.period);
+      if (keeps_notes && !late && state().time < after.announced + calendar_.length() &&
+          next(rings[i]->period()) == after.period) {
+        continue;
+      }
       if (state().time >= calendar_.expiry(late ? after.period : rings[i]->period())) {
         make(wire::DropRing{rings[i]->period()});
       }

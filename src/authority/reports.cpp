@@ -3,6 +3,7 @@
 #include "authority/decide.h"
 #include "authority/old_vote.h"
 #include "wire/codec.h"
+#include "wire/kept_rings.h"
 
 namespace lh {
 namespace {
@@ -33,6 +34,7 @@ wire::SignedReport write_report(const Chain& chain, const NodeKey& key, std::siz
                       .wishes = std::move(wishes),
                       .capacities = std::move(capacities)};
   if (!marks.places.empty()) report.extensions.set(marks);
+  report.extensions.set(wire::KeepsRings{});
   if (state.draw) report.share = share_for(chain, key, state.draw->height);
   const Signature signature = key.sign(kLabel, signed_part(chain, wire::encode(report)).bytes);
   return {static_cast<std::uint8_t>(self), std::move(report), signature};

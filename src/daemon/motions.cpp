@@ -41,6 +41,8 @@ void check_approved_suffice(const Roster& roster, const wire::Motion& motion) {
             [&](const RelayInfo& relay) { return relay.guard && relay.colour == colour; });
   }
   for (const RingPtr& ring : roster.rings()) {
+    if (ring != roster.rings().back() && roster.calendar().expiry(ring->period()) <= roster.time())
+      continue;
     require(roster.parameters().fewest_seats(), "directories",
             [&](const RelayInfo& relay) { return ring->has(relay.id); });
   }

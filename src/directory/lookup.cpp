@@ -58,7 +58,8 @@ void Lookup::retire() {
   for (Part& part : parts_) {
     const wire::RingName ring = part.search->ring();
     // A ring may be announced while its stand-in is being searched.
-    if (ring.derived && !rings.ring_for(ring.period).derived) part.extra = true;
+    if (ring.derived && !rings.ring_for(ring.period).derived && !context_.request.ring)
+      part.extra = true;
     // Directories answer nothing about a period once it has expired, and nothing of it is owed.
     if (part.search->result() || rings.in_season(ring.period)) continue;
     part.search->give_up();
@@ -74,6 +75,7 @@ void Lookup::retire() {
 }
 
 void Lookup::cover(Period period) {
+  if (const auto& only = context_.request.ring) return void(add(*only, false));
   const RosterRings& rings = context_.rings;
   const RosterView& view = rings.view();
   const Search* search = add(rings.ring_for(period), false);

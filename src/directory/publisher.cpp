@@ -124,7 +124,7 @@ std::optional<Period> Publisher::current_period() const {
 
 void Publisher::review() {
   const RosterView& view = context_.rings.view();
-  const auto due = view.publishing_periods();
+  const auto due = options_.period ? std::vector{*options_.period} : view.publishing_periods();
   std::erase_if(volumes_, [&](const auto& held) { return !view.in_season(held.first); });
   for (auto& [period, volume] : volumes_) {
     // Any ring of a later epoch may have had a forerunner, while time ran ahead.
@@ -136,7 +136,7 @@ void Publisher::review() {
   }
   report_soon();
   if (!contents_) return;
-  const auto in_use = view.periods();
+  const auto in_use = options_.period ? due : view.periods();
   for (const Period period : due) {
     const auto [at, added] = volumes_.try_emplace(period, context_.scheduler);
     if (added || at->second.moment)

@@ -28,6 +28,8 @@ class Publisher {
     std::function<bool(const wire::Descriptor&)> merge = [](const auto&) { return false; };
     // False while the host knows that it can reach no directory.
     std::function<bool()> online = [] { return true; };
+    // If set, it publishes for that period alone, and at once.
+    std::optional<Period> period;
   };
 
   // Of the current period.

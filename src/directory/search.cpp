@@ -51,7 +51,8 @@ Generation Search::generation() const {
 bool Search::counts(const wire::SeatStanding& standing) const {
   // A seat that has the announced ring shows that descriptors are acknowledged there.
   if (!seating_.binding)
-    return context_.request.takes_unsure && !(ring().derived && standing.announced);
+    return context_.request.takes_unsure &&
+           (context_.request.ring || !(ring().derived && standing.announced));
   return standing.sure && standing.generation == generation();
 }
 

@@ -89,6 +89,8 @@ struct LookupRequest {
   std::optional<First> first;
   // If set, it looks as if this were the present period.
   std::optional<Period> period;
+  // If set, it looks on that ring alone.
+  std::optional<wire::RingName> ring;
   // How long an answer may take before more directories are asked: Origin::patience(4).
   Duration patience = 1s;
   // Hedger::allow. In an overload every lookup is slow or fails, and must not grow for that.

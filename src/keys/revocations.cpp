@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <functional>
+
 #include "base/error.h"
 #include "wire/codec.h"
 
@@ -62,12 +64,18 @@ Revocations::List Revocations::issue(const DhPublic& client, WallTime now, Rando
   return {{own, stamp}, {common, std::max(stamp, raised)}};
 }
 
-Revocations::List Revocations::against(const DhPublic& client) const {
+Revocations::List Revocations::about(const DhPublic& client) const {
   if (list_.empty()) return {};
-  const Name common = name_of(client);
   List found;
-  std::ranges::copy_if(list_, std::back_inserter(found), [&](const wire::Revocation& one) {
-    return are_of_one_client({common}, one) && (one.client != common || one.stamp % 2 == 1);
+  std::ranges::copy_if(list_, std::back_inserter(found),
+                       std::bind_front(are_of_one_client, wire::Revocation{name_of(client)}));
+  return found;
+}
+
+Revocations::List Revocations::against(const DhPublic& client) const {
+  List found = about(client);
+  std::erase_if(found, [&](const wire::Revocation& one) {
+    return one.stamp % 2 == 0 && one.client == name_of(client);
   });
   return found;
 }

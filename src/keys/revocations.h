@@ -23,6 +23,8 @@ class Revocations {
   // What a new `revoke` adds. The time only decides what a full descriptor leaves out.
   List issue(const DhPublic& client, WallTime now, Random& random) const;
 
+  // All its entries, and those of them that count.
+  List about(const DhPublic& client) const;
   List against(const DhPublic& client) const;
   bool has(const DhPublic& client) const { return !against(client).empty(); }
   // Whether it has that one, or a later one of its name.

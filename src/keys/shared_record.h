@@ -26,9 +26,11 @@ class SharedRecord {
   // this one. A service that stores nothing has no other record of them.
   virtual void merge_earlier(Revocations::List revocations) = 0;
 
-  // This host, and all that it has ever met.
+  // This host, and all that it has ever met or heard of.
   virtual const Hosts& hosts() const = 0;
   virtual void note_host(std::uint32_t host) = 0;
+  // On another host's word, which brings back none that the operator has given up here.
+  virtual void note_hearsay(std::uint32_t host) = 0;
   virtual void forget_host(std::uint32_t host) = 0;
   virtual void set_given_up(const InstanceId& run, bool given_up) = 0;
   virtual bool is_given_up(const InstanceId& run) const = 0;

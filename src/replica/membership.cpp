@@ -10,6 +10,8 @@ using Liveness = Membership::Liveness;
 using Sibling = Membership::Sibling;
 using wire::Fitness;
 
+constexpr std::size_t kMostEndedRuns = 2 * kMostInstances;
+
 bool is_leaving(const wire::Priority& priority) { return priority.fitness == Fitness::kLeaving; }
 
 wire::Minute expiry_from(WallTime now) {
@@ -23,6 +25,9 @@ bool may_serve(const Sibling& sibling) {
 bool keeps_descriptor(const Sibling& sibling) {
   return sibling.liveness == Liveness::kAlive && sibling.serving && sibling.publishing;
 }
+
+// For lists of hosts.
+bool has_room(const wire::Knock& knock) { return knock.from.points.size() <= kSmallPrivatePoints; }
 
 template <class Test>
 bool any_of(const std::map<InstanceId, Sibling>& siblings, Test test) {
@@ -216,6 +221,10 @@ wire::Knock Membership::knock_for(const InstanceId& id) const {
   wire::Knock knock = knock_for(siblings_.at(id).entry);
   knock.revocations = revocations().page(siblings_.at(id).page);
   if (must_hold_back(siblings_.at(id))) knock.from.points.clear();
+  if (Hosts hosts = untold(siblings_.at(id)); !hosts.empty() && has_room(knock)) {
+    hosts.resize(std::min(hosts.size(), wire::OtherHosts::kMost));
+    knock.extensions.set(wire::OtherHosts{std::move(hosts)});
+  }
   return knock;
 }
 
@@ -229,8 +238,7 @@ wire::Knock Membership::knock_for(const Instance& entry) const {
                     .clients = clients_mark_};
   knock.extensions.set(revocations().digest());
   if (replaced_) knock.extensions.set(wire::ReplacedRun{*replaced_});
-  // With more points, a knock may have no room for them.
-  if (record_->has_list() && self_.points.size() <= kSmallPrivatePoints)
+  if (record_->has_list() && has_room(knock))
     knock.extensions.set(wire::FurtherLoops{further_loops()});
   return knock;
 }
@@ -285,6 +293,7 @@ void Membership::take(const wire::Knock& knock) {
       sibling.asked = 0;
     }
   }
+  take_hosts(knock);
   decide();
 }
 
@@ -299,13 +308,16 @@ wire::KnockAnswer Membership::answer(const wire::Knock& knock) const {
                            .clients = clients_mark_};
   // With no list it would serve the client all the same.
   const bool lasts = record_->has_list() && record_->is_stored() && !owes_news();
-  const Held held = !same ? Held::kOthers : lasts ? Held::kStored : Held::kInMemory;
+  // A `revoke` there must also wait for the hosts that only this one knows of.
+  const auto asker = siblings_.find(knock.from.id);
+  const bool has_told = asker != siblings_.end() && untold(asker->second).empty();
+  const Held held = !same ? Held::kOthers : lasts && has_told ? Held::kStored : Held::kInMemory;
   answer.extensions.set(wire::RevocationsHeld{held});
   return answer;
 }
 
-void Membership::note_answer(const InstanceId& id, Edition edition,
-                             const wire::KnockAnswer& answer) {
+void Membership::note_answer(const InstanceId& id, Edition edition, const wire::KnockAnswer& answer,
+                             const Hosts& told) {
   const auto found = siblings_.find(id);
   if (found == siblings_.end()) return;
   Sibling& sibling = found->second;
@@ -319,8 +331,10 @@ void Membership::note_answer(const InstanceId& id, Edition edition,
   }
   sibling.confirmed = std::max(sibling.confirmed, edition);
   note_revocations_held(sibling, edition, answer);
+  sibling.told.insert(told.begin(), told.end());
   // It may not serve without them.
   if (!answer.revoked_more) sibling.asked = std::max(sibling.asked, edition);
+  if (!told.empty() && !untold(sibling).empty()) sibling.asked = 0;
   if (&sibling == leader() && !is_leaving(self_.priority)) {
     introduced_ |= answer.serving && edition == edition_ && !self_.points.empty();
     if (!answer.serving) seek_leader_of(sibling);
@@ -366,11 +380,10 @@ void Membership::note_silent(InstanceId id, std::uint32_t version, WallTime now)
       dead_runs_.insert(id);
       if (!has_left && !sibling.entry.points.empty()) dropped_runs_.push_back(sibling.entry);
     }
-    siblings_.erase(found);
+    drop(found);
     for (auto& [run, other] : siblings_) {
       if (run.host == id.host) other.lived_beside.erase(id.start);
     }
-    changed_ = true;
     // Or each restart would rank a step lower.
     if (starting_ && !replaces_ && id.host == self_.id.host) choose_rank();
   } else if (!sibling.entry.expires) {
@@ -381,10 +394,19 @@ void Membership::note_silent(InstanceId id, std::uint32_t version, WallTime now)
 }
 
 void Membership::drop_expired(WallTime now) {
-  changed_ |= std::erase_if(siblings_, [&](const auto& held) {
-                const auto& expires = held.second.entry.expires;
-                return held.second.liveness == Liveness::kSilent && expires && *expires <= now;
-              }) > 0;
+  for (auto next = siblings_.begin(); next != siblings_.end();) {
+    const auto at = next++;
+    const auto& expires = at->second.entry.expires;
+    if (at->second.liveness == Liveness::kSilent && expires && *expires <= now) drop(at);
+  }
+}
+
+void Membership::drop(std::map<InstanceId, Sibling>::iterator silent) {
+  std::erase(ended_runs_, silent->first);
+  ended_runs_.push_back(silent->first);
+  if (ended_runs_.size() > kMostEndedRuns) ended_runs_.erase(ended_runs_.begin());
+  siblings_.erase(silent);
+  changed_ = true;
 }
 
 bool Membership::shares_with(const Sibling& sibling) const {

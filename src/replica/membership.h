@@ -55,6 +55,8 @@ class Membership {
     std::size_t page = 0;
     // As its knocks name them.
     Hosts further_loops;
+    // The hosts that it has been told of, or has named itself.
+    std::set<std::uint32_t> told;
   };
 
   Membership(const InstanceId& id, const ServiceConfig& config,
@@ -82,6 +84,8 @@ class Membership {
 
   // What the directories say. `merge` returns whether the descriptor has all that it would publish.
   bool merge(const DescriptorContents& shown);
+  // See RevocationNotes.
+  void take_note(const DescriptorContents& note);
   // A lookup that began at that edition is over. If it learned nothing, the rank is still open.
   void note_looked(Edition edition, bool learned);
   // Visitors can find a descriptor that lists it.
@@ -92,8 +96,9 @@ class Membership {
   wire::Knock knock_for(const Instance& entry) const;
   void take(const wire::Knock& knock);
   wire::KnockAnswer answer(const wire::Knock& knock) const;
-  // Each of these is about a knock that was made at that edition.
-  void note_answer(const InstanceId& id, Edition edition, const wire::KnockAnswer& answer);
+  // Each of these is about a knock that was made at that edition. `told` is its `hosts_in`.
+  void note_answer(const InstanceId& id, Edition edition, const wire::KnockAnswer& answer,
+                   const Hosts& told);
   void note_busy(const InstanceId& id, Edition edition);
   // One that announced itself has not been heard again, and may have published before it died.
   void note_stranger() { changed_ = true; }
@@ -121,6 +126,9 @@ class Membership {
   // A host stands by for one that it would share with and that lets in more clients, or those would
   // be turned away by it, and could not read the descriptors that it sealed. Null if there is none.
   const Sibling* better_listed() const;
+  // An instance of another host that lets in a client whom this one does not. Null if none is
+  // known.
+  const Sibling* otherwise_listed() const;
   Edition edition() const { return edition_; }
   Edition revoked_at() const { return revoked_at_; }
   bool wants_lookup() const { return !looked_; }
@@ -186,6 +194,9 @@ class Membership {
   void note_revocations_held(Sibling& sibling, Edition edition, const wire::KnockAnswer& answer);
   Unconfirmed lacking(Edition edition, Edition Sibling::*proof) const;
   void note_host(const InstanceId& id);
+  void take_hosts(const wire::Knock& knock);
+  Hosts untold(const Sibling& sibling) const;
+  void drop(std::map<InstanceId, Sibling>::iterator silent);
   std::set<std::uint32_t> loops_spoken_for(Edition edition, Edition Sibling::*proof) const;
   void review_readers();
   void review_fitness();
@@ -219,6 +230,8 @@ class Membership {
   // never meet.
   std::set<InstanceId> dead_runs_;
   std::vector<Instance> dropped_runs_;
+  // The last that it has dropped, of any host. Another host may still list them.
+  std::vector<InstanceId> ended_runs_;
   std::optional<std::uint32_t> replaced_;
   std::uint64_t meetings_ = 0;
 
@@ -238,5 +251,8 @@ class Membership {
   bool stuck_ = false;
   bool changed_ = false;
 };
+
+// The other hosts that a knock names.
+Hosts hosts_in(const wire::Knock& knock);
 
 }  // namespace lh

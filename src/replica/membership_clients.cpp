@@ -3,6 +3,12 @@
 #include "wire/codec.h"
 
 namespace lh {
+namespace {
+
+// See wire::ClientsMark.
+constexpr int kMarkCountShift = 24;
+
+}  // namespace
 
 void Membership::follow_record() {
   changed_ |= review_record();
@@ -31,6 +37,16 @@ void Membership::merge_revocations(const DescriptorContents& shown) {
   review_record();
 }
 
+// This host's own notes could only bring back what its operator has dropped.
+void Membership::take_note(const DescriptorContents& note) {
+  for (const Instance& writer : note.instances) {
+    if (writer.id.host == self_.id.host) return;
+    record_->note_hearsay(writer.id.host);
+  }
+  record_->merge(note.revocations);
+  follow_record();
+}
+
 bool Membership::has_other_hosts() const {
   const Hosts loops = record_->hosts().size() > 1 ? further_loops() : Hosts();
   return std::ranges::any_of(record_->hosts(), [&](std::uint32_t host) {
@@ -52,6 +68,17 @@ const Membership::Sibling* Membership::better_listed() const {
   return best;
 }
 
+const Membership::Sibling* Membership::otherwise_listed() const {
+  if (!record_->has_list()) return nullptr;
+  for (const auto& [id, sibling] : siblings_) {
+    if (id.host != self_.id.host && sibling.clients && sibling.clients != clients_mark_ &&
+        *sibling.clients >> kMarkCountShift >= clients_mark_ >> kMarkCountShift) {
+      return &sibling;
+    }
+  }
+  return nullptr;
+}
+
 void Membership::review_readers() {
   const Readers before = std::exchange(readers_, record_->admitted());
   if (before == readers_) return;
@@ -60,7 +87,7 @@ void Membership::review_readers() {
   clients_mark_ = 0;
   if (!readers_) return;
   const Digest digest = hash("instance clients", {wire::encode(*readers_)});
-  clients_mark_ = readers_->size() << 24 | load<std::uint32_t>(digest.bytes) >> 8;
+  clients_mark_ = readers_->size() << kMarkCountShift | load<std::uint32_t>(digest.bytes) >> 8;
 }
 
 bool Membership::has_revocations_of(const wire::Knock& knock) const {
@@ -70,6 +97,34 @@ bool Membership::has_revocations_of(const wire::Knock& knock) const {
 
 void Membership::note_host(const InstanceId& id) {
   if (id.host != self_.id.host && !record_->is_given_up(id)) record_->note_host(id.host);
+}
+
+Hosts hosts_in(const wire::Knock& knock) {
+  return knock.extensions.get<wire::OtherHosts>().value_or(wire::OtherHosts()).hosts;
+}
+
+void Membership::take_hosts(const wire::Knock& knock) {
+  note_host(knock.from.id);
+  const Hosts named = hosts_in(knock);
+  for (const std::uint32_t host : named) record_->note_hearsay(host);
+  const auto sender = siblings_.find(knock.from.id);
+  if (sender == siblings_.end()) return;
+  for (const std::uint32_t host : named) {
+    if (std::ranges::count(record_->hosts(), host) > 0) sender->second.told.insert(host);
+  }
+  if (!knock.from.points.empty() && !untold(sender->second).empty()) sender->second.asked = 0;
+}
+
+// Loops have no disk, so their own host answers for them.
+Hosts Membership::untold(const Sibling& sibling) const {
+  if (!record_->has_list()) return {};
+  Hosts hosts = record_->hosts();
+  std::erase_if(hosts, [&](std::uint32_t host) {
+    return host == self_.id.host || host == sibling.entry.id.host || sibling.told.contains(host);
+  });
+  if (hosts.empty()) return hosts;
+  for (const std::uint32_t loop : loops_spoken_for(0, &Sibling::holds)) std::erase(hosts, loop);
+  return hosts;
 }
 
 void Membership::note_revocations_held(Sibling& sibling, Edition edition,
@@ -132,6 +187,9 @@ Hosts Membership::forget_silent_hosts() {
     };
     return host == self_.id.host || std::ranges::any_of(siblings_, may_live);
   });
+  for (const InstanceId& run : ended_runs_) {
+    if (std::ranges::count(silent, run.host) > 0) record_->set_given_up(run, true);
+  }
   for (const std::uint32_t host : silent) record_->forget_host(host);
   return silent;
 }

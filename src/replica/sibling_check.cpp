@@ -81,9 +81,9 @@ void SiblingCheck::hurry() {
 void SiblingCheck::knock(Try& at) {
   const wire::Knock sent = membership_.knock_for(id_);
   at.knocker = std::make_unique<Knocker>(origin_, colour_, key_, at.point, sent);
-  at.knocker->on_answer = [this, edition = membership_.edition(),
+  at.knocker->on_answer = [this, edition = membership_.edition(), told = hosts_in(sent),
                            announces = sent.from.points.empty()](const wire::KnockAnswer& answer) {
-    on_done({edition, outcome_.version, answer, false, announces});
+    on_done({edition, outcome_.version, answer, false, announces, told});
   };
   at.knocker->on_miss = [this, &at](Miss miss) { missed(at, miss); };
 }

@@ -53,6 +53,8 @@ class SiblingCheck {
     bool busy = false;
     // The knock had no points, so its answer says nothing of further revocations.
     bool only_announced = false;
+    // The other hosts that it named.
+    Hosts told;
   };
 
   // `membership` must list that instance for as long as this lives.

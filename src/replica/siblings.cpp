@@ -31,6 +31,7 @@ constexpr Duration kLongestConfirmation = 4s + kLease;
 constexpr Duration kStoreGap = 100ms;
 // They span a minute. A host that is cut off for longer notices that, and looks for itself.
 constexpr int kKnocksAtOriginal = 6;
+constexpr Duration kLongestNotesPause = 10min;
 constexpr std::size_t kMostKeys = 8;
 
 // It was too busy to answer. One that shares a public service loses nothing by that.
@@ -41,20 +42,25 @@ bool may_lack_news(const Membership& membership, const Membership::Sibling& sibl
 
 }  // namespace
 
-Siblings::Siblings(Origin& origin, RosterRings& rings, SeatCouriers& couriers, WatchPace& pace,
+Siblings::Siblings(Origin& origin, PublisherPool& pool, SeatCouriers& couriers, WatchPace& pace,
                    const Identity& identity, Membership& membership)
     : origin_(origin),
-      rings_(rings),
+      rings_(pool.rings()),
       couriers_(couriers),
       pace_(pace),
       identity_(identity),
       membership_(membership),
       colour_(colour_of(identity.key())),
+      notes_(origin, pool, identity, membership),
       lookup_timer_(origin.loop()),
-      review_(origin.loop()) {}
+      review_(origin.loop()) {
+  notes_.on_learned = [this] { review_soon(); };
+}
 
 void Siblings::stop() {
   started_.reset();
+  notes_.stop_reading();
+  notes_turn_.reset();
   lookup_timer_.stop();
   lookup_turn_.reset();
   lookup_.reset();
@@ -111,11 +117,12 @@ void Siblings::review() {
   const auto& siblings = membership_.siblings();
   std::erase_if(contacts_, [&](const auto& held) { return !siblings.contains(held.first); });
   const bool is_renewing = renew_lease();
+  review_notes();
   if (!membership_.wants_lookup() && !is_lookup_needed()) {
     lookup_timer_.stop();
     lookup_turn_.reset();
     lookup_.reset();
-  } else if (!lookup_turn_ && !lookup_timer_.running() && online()) {
+  } else if (!lookup_turn_ && !lookup_timer_.running() && online() && unread_notes_ != 0) {
     look_up();
   }
   for (const auto& [id, sibling] : siblings) {
@@ -192,6 +199,27 @@ bool Siblings::renew_lease() {
     if (!is_unanswered) check(id, synced > now() - kLease ? Kind::kRoutine : Kind::kUrgent);
   }
   return true;
+}
+
+void Siblings::review_notes() {
+  notes_.review(started_ && membership_.may_publish());
+  if (!unread_notes_ || notes_turn_ || !online()) return;
+  if (unread_notes_ > 0 && notes_pause_.running()) return;
+  // A service that stores nothing has only its settings to say that it is not alone.
+  const wire::Priority& own = membership_.self().priority;
+  const bool alone = !membership_.has_other_hosts() && own.preferred && !own.shared;
+  if (!membership_.record().has_list() || alone) return unread_notes_.reset();
+  notes_turn_.emplace(pace_.work(), unread_notes_ == 0, [this] {
+    notes_.read([this](bool is_whole) {
+      notes_turn_.reset();
+      unread_notes_ = is_whole ? std::nullopt : std::optional(unread_notes_.value() + 1);
+      if (unread_notes_) {
+        notes_pause_.start(doubled(kSiblingRetry, *unread_notes_, kLongestNotesPause),
+                           [this] { review(); });
+      }
+      review();
+    });
+  });
 }
 
 void Siblings::look_up() {
@@ -307,7 +335,7 @@ void Siblings::end_check(InstanceId id, const SiblingCheck::Outcome& outcome) {
   if (outcome.answer || outcome.busy) {
     contact.heard = now();
     contact.silences = 0;
-    outcome.answer ? membership_.note_answer(id, outcome.edition, *outcome.answer)
+    outcome.answer ? membership_.note_answer(id, outcome.edition, *outcome.answer, outcome.told)
                    : membership_.note_busy(id, outcome.edition);
     if (before == Liveness::kSilent) pace_.note_change();
   } else if (online()) {

@@ -4,6 +4,7 @@
 #include "directory/lookup.h"
 #include "directory/seat_couriers.h"
 #include "keys/identity.h"
+#include "replica/revocation_notes.h"
 #include "replica/sibling_check.h"
 #include "replica/watch_pace.h"
 
@@ -14,7 +15,7 @@ namespace lh {
 class Siblings {
  public:
   // All must outlive it.
-  Siblings(Origin& origin, RosterRings& rings, SeatCouriers& couriers, WatchPace& pace,
+  Siblings(Origin& origin, PublisherPool& pool, SeatCouriers& couriers, WatchPace& pace,
            const Identity& identity, Membership& membership);
 
   // Nothing is sent before this, which comes with the service's turn to start.
@@ -23,6 +24,8 @@ class Siblings {
   void stop();
   // While it has no working point of its own, another's silence means nothing.
   void set_cut_off(bool cut_off);
+  // It was frozen or cut off for long, so a host may have come and gone, and left only a note.
+  void note_long_absence() { unread_notes_ = 0; }
   // The membership has been told something.
   void review_soon();
   // For a descriptor whose signature has been checked.
@@ -91,6 +94,7 @@ class Siblings {
   bool keeps_lease() const;
   // False if it needs none.
   bool renew_lease();
+  void review_notes();
   void look_up();
   void end_lookup(bool learned);
   void check(const InstanceId& id, Kind kind);
@@ -119,6 +123,11 @@ class Siblings {
   // For the few periods around the present, so that no junk hello costs a blinding.
   std::map<Period, KnockKey> keys_;
   std::map<InstanceId, Contact> contacts_;
+  RevocationNotes notes_;
+  // While it has yet to read them: how often that has failed. The lookup waits for the first try.
+  std::optional<int> unread_notes_ = 0;
+  std::optional<Turnstile::Turn> notes_turn_;
+  Timer notes_pause_{origin_.loop()};
   std::optional<Turnstile::Turn> lookup_turn_;
   std::unique_ptr<Lookup> lookup_;
   Membership::Edition lookup_edition_ = 0;

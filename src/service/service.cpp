@@ -47,8 +47,7 @@ Service::Service(HostCommons& commons, const Identity& identity, const ServiceCo
       origin_(commons.origin),
       identity_(identity),
       membership_(new_instance(commons, identity.key()), config, std::move(clients)),
-      siblings_(origin_, upkeep_.publishers.rings(), couriers_, upkeep_.watch, identity_,
-                membership_),
+      siblings_(origin_, upkeep_.publishers, couriers_, upkeep_.watch, identity_, membership_),
       sessions_(origin_.loop(), origin_.workers(), origin_.random(), commons.sessions),
       reception_(origin_, identity.key(), sessions_),
       network_(origin_, colour_of(identity.key())),
@@ -377,6 +376,7 @@ void Service::was_absent(bool for_long) {
   membership_.note_absence(for_long);
   // The lookup may not end in time.
   if (for_long) publisher_.audit_one();
+  if (for_long) siblings_.note_long_absence();
   follow_role();
   siblings_.review_soon();
 }

@@ -94,6 +94,13 @@ Json Service::health() {
         "allow' for each of them here too",
         in_hex(other->entry.id));
   }
+  if (const auto* other = membership_.otherwise_listed();
+      other && !shut_ && !health.contains("warning")) {
+    health["warning"] = fmt::format(
+        "instance {} lets in clients that this host would turn away; run 'service allow' for each "
+        "of them here too",
+        in_hex(other->entry.id));
+  }
   const Publisher::Status published = publisher_.status();
   if (published.toll > 0) health["toll"] = published.toll;
   const bool waiting_its_turn = (is_replaced() || !membership_.self().priority.preferred) &&

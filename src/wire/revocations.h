@@ -30,6 +30,16 @@ struct ReplacedRun {
   LH_FIELDS(start)
 };
 
+// In a private service's Knock: by InstanceId::host, other hosts that its sender knows of, and has
+// not yet told the receiver of.
+struct OtherHosts {
+  static constexpr ExtensionTag kTag = may_ignore(4);
+  // So many fit beside a full page of revocations.
+  static constexpr std::size_t kMost = 32;
+  std::vector<std::uint32_t> hosts;
+  LH_FIELDS(hosts)
+};
+
 // In a KnockAnswer: whether its sender now has just those.
 struct RevocationsHeld {
   static constexpr ExtensionTag kTag = may_ignore(1);

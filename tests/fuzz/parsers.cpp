@@ -46,7 +46,7 @@ struct Codecs {
 using Values = Codecs<wire::ForkRequest, wire::Hello, wire::Greeting, wire::Refusal, wire::Knock,
                       wire::KnockAnswer, DescriptorContents, Delegation, Pins, VoteRecord,
                       NetworkClock::Memory, wire::RunningLate, wire::LateMarkChanges, wire::SeenAt,
-                      wire::ReplacedRun>;
+                      wire::ReplacedRun, wire::OtherHosts>;
 
 void fragments(Input input) {
   const std::size_t size = wire::kFragmentHeader + 1 + input.byte() % 16;

@@ -185,6 +185,18 @@ TEST_F(ClientRecordTest, LaterKeysUndoAThiefsLiftAndNoneOfRelease040) {
   EXPECT_EQ(own.admitted(), ClientKeys{kAlice});
 }
 
+TEST_F(ClientRecordTest, LaterKeysUndoNoAllowThatFollowedOneOnAHostOf041) {
+  ClientRecord own = naming({kAlice});
+  revoke(own, kAlice);
+  own.merge(common_word(kAlice, own.revocations().all().front().stamp + 1));
+  own.allow(kAlice);
+  own.set_generation({.number = 1}, kNow);
+  own.follow({}, named_by_key({kAlice}));
+  EXPECT_EQ(own.admitted(), ClientKeys{kAlice});
+  revoke(own, kAlice);
+  EXPECT_EQ(own.admitted(), ClientKeys());
+}
+
 TEST_F(ClientRecordTest, LaterKeysKeepASiblingsRevocationUntilAnOlderFileIsRestored) {
   ClientRecord sibling = naming({});
   revoke(sibling, kAlice);

@@ -516,6 +516,27 @@ TEST_F(Rules, NoRingIsFoundedOnRelaysThatHaveAllFallenSilentAtOnce) {
   }
 }
 
+TEST_F(Rules, ARingIsKeptForAPeriodAfterTheNextWasAnnouncedIfEveryReportSaysSo) {
+  found();
+  const Calendar calendar = roster().calendar();
+  const Period period = next(roster().rings().back()->period());
+  run(calendar.expiry(period) - clock_.wall() + 10s);
+  EXPECT_TRUE(roster().ring(period));
+
+  const auto drops = [&](const std::vector<wire::SignedReport>& value) {
+    return std::ranges::any_of(decide(roster(), value).changes, [](const wire::Change& change) {
+      return std::holds_alternative<wire::DropRing>(change);
+    });
+  };
+  std::vector<wire::SignedReport> value = next_reports();
+  EXPECT_FALSE(drops(value));
+  value.back().report.extensions = {};
+  EXPECT_TRUE(drops(value));
+
+  run(calendar.announcement(next(next(period))) - clock_.wall() + 10s);
+  EXPECT_FALSE(roster().ring(period));
+}
+
 TEST_F(Rules, NoArcIsFoundedOnRelaysThatCrashedSecondsBefore) {
   found(45);
   const Period coming = next(roster().rings().back()->period());

@@ -259,7 +259,8 @@ class Sequence {
       } else if (!lossy || dice_.below(4) > 0) {
         const wire::Knock knock = run.knock_for(id);
         other.process->membership->take(knock);
-        run.note_answer(id, run.edition(), other.process->membership->answer(knock));
+        run.note_answer(id, run.edition(), other.process->membership->answer(knock),
+                        hosts_in(knock));
         if (dice_.below(2) == 0) store(*other.process);
       }
     }

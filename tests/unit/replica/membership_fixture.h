@@ -48,7 +48,7 @@ class MembershipTest : public testing::Test {
     }
     const wire::Knock knock = from.knock_for(id);
     to->take(knock);
-    from.note_answer(id, from.edition(), to->answer(knock));
+    from.note_answer(id, from.edition(), to->answer(knock), hosts_in(knock));
   }
 
   bool step(Membership& one) {

@@ -238,7 +238,8 @@ class Schedule {
     if (!calm_ && dice_.below(10) == 0) return;
     if (message.answer) {
       Membership* asker = running(message.from);
-      if (asker != nullptr) asker->note_answer(message.to, message.edition, *message.answer);
+      if (asker != nullptr)
+        asker->note_answer(message.to, message.edition, *message.answer, hosts_in(message.knock));
     } else if (Membership* target = running(message.to)) {
       target->take(message.knock);
       message.answer = target->answer(message.knock);
