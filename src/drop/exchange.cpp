@@ -100,6 +100,11 @@ void Exchange::require_visitor() const {
   if (poll(&state, 1, 0) == 1) throw Cut();
 }
 
+void Exchange::pause(std::chrono::milliseconds span) const {
+  pollfd state{socket_, POLLRDHUP, 0};
+  if (poll(&state, 1, static_cast<int>(span.count())) == 1) throw Cut();
+}
+
 void Exchange::send_page(unsigned status, std::string_view title, std::string_view html,
                          std::string_view allowed) {
   const std::string page = html_page(title, html);

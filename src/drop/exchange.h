@@ -33,6 +33,8 @@ class Exchange {
                  std::string_view allowed = {});
   // Throws Cut if the connection is gone.
   void require_visitor() const;
+  // Waits that long, but throws Cut as soon as the visitor has ended its side.
+  void pause(std::chrono::milliseconds span) const;
   // Learns whether the whole response reached the visitor.
   void when_over(std::function<void(bool)> task) { ending_.on_over = std::move(task); }
 

@@ -13,8 +13,8 @@ namespace {
 
 // The message comes first, so that it is kept even if a file is cut. It has no `maxlength`, with
 // which a browser would drop the end of a pasted text without a word.
-constexpr std::string_view kForm = R"(<form method="post" action="/" enctype="multipart/form-data"
- accept-charset="utf-8" data-most="{most}" data-longest="{longest}" data-tickets="{tickets}">
+constexpr std::string_view kForm = R"(<form method="post" action="{action}" enctype="multipart/form-data"
+ accept-charset="utf-8" data-most="{most}" data-most-text="{most_text}" data-longest="{longest}">
 <fieldset>
 <p><label for="message">Message</label>
 <textarea id="message" name="message" rows="7" dir="auto" spellcheck="false" autofocus></textarea></p>
@@ -22,6 +22,7 @@ constexpr std::string_view kForm = R"(<form method="post" action="/" enctype="mu
 <input id="files" type="file" name="file" multiple></p>
 <p>Send either or both: up to {most_text} at a time, of which the message may be {longest_text}.
 Keep this page open until it says that all was received.</p>
+<noscript><p>With scripts off, closing this page may not stop a file once you have pressed Send.</p></noscript>
 <p><button>Send</button></p>
 </fieldset>
 <progress aria-label="How much has arrived" hidden></progress>
@@ -39,13 +40,27 @@ const bar = form.querySelector("progress"), outcome = document.getElementById("o
 const say = text => outcome.replaceChildren(text);
 const stay = event => event.preventDefault();
 
+// Firefox sends what is left of a file that has shrunk or moved, and then waits for ever.
+async function changed() {
+  for (const file of form.file.files) {
+    const last = await file.slice(-1).arrayBuffer().catch(() => null);
+    if (last?.byteLength !== Math.min(file.size, 1))
+      return `${file.name} has changed since you chose it. Choose it again.`;
+  }
+}
+
+// The receiver keeps a file only while this goes on asking. A full one still takes a HEAD.
 async function follow(path, over) {
-  while (!over.aborted) {
+  const ask = method => fetch(path, {method, signal: over.signal});
+  for (let done; !over.signal.aborted; ) {
     await new Promise(next => setTimeout(next, 500));
-    const seen = await fetch(path, {signal: over}).then(it => it.json()).catch(() => null);
-    if (over.aborted || !seen?.size) continue;
+    const seen = await ask("GET").then(it => it.json()).catch(() => ask("HEAD")).catch(() => null);
+    if (over.signal.aborted || !seen?.size) continue;
     bar.value = seen.done / seen.size;
     say(seen.done < seen.size ? `${Math.floor(100 * bar.value)}% has arrived.` : "Storing…");
+    const why = seen.done === done && done < seen.size && await changed();
+    if (why) over.abort(why);
+    done = seen.done;
   }
 }
 
@@ -55,23 +70,24 @@ function objection(parts) {
   if (!message.trim() && !files.length) return "Write a message, or choose a file.";
   if (length > form.dataset.longest) return "The message is too long. Send it as a file.";
   if (files.reduce((sum, file) => sum + file.size, length) > form.dataset.most)
-    return "That is too large. Send fewer or smaller files.";
+    return `That is too large. Send at most ${form.dataset.mostText} at a time.`;
 }
 
 async function send(parts) {
-  const digits = crypto.getRandomValues(new Uint8Array(16));
-  const path = form.dataset.tickets + [...digits].map(it => (256 + it).toString(16).slice(1)).join("");
-  const over = new AbortController();
-  follow(path, over.signal);
+  const path = `${form.action}/${crypto.getRandomValues(new Uint32Array(1))}`;
+  const over = new AbortController(), why = await changed();
+  if (why) return say(why);
+  follow(path, over);
   try {
-    const answer = await fetch(path, {method: "POST", body: parts});
+    const answer = await fetch(path, {method: "POST", body: parts, signal: over.signal});
     const page = new DOMParser().parseFromString(await answer.text(), "text/html");
-    if (!answer.ok) return outcome.replaceChildren(...page.body.querySelectorAll("h1,p,table"));
+    const words = page.body.querySelectorAll("h1,p,table");
+    if (!answer.ok) return outcome.replaceChildren(...(words.length ? words : page.body.childNodes));
     document.title = page.title;
     document.body.replaceChildren(...page.body.children);
     Object.assign(document.querySelector("h1"), {tabIndex: -1}).focus();
   } catch {
-    say("The connection broke, so it may not have arrived. Send it again.");
+    say(over.signal.reason ?? "The connection broke, so it may not have arrived. Send it again.");
   } finally {
     over.abort();
   }
@@ -97,11 +113,12 @@ form.addEventListener("submit", async event => {
 
 void send_form(Exchange& exchange, std::string_view title, std::uint64_t most_bytes) {
   const std::uint64_t longest = std::min<std::uint64_t>(most_bytes, kLongestMessage);
-  const std::string nonce = to_hex(ByteSpan(Secret::generate().bytes).first(16));
+  const auto draw = [] { return to_hex(ByteSpan(Secret::generate().bytes).first(16)); };
+  const std::string nonce = draw();
   const std::string form =
       fmt::format(kForm, fmt::arg("most", most_bytes),
                   fmt::arg("most_text", format_size(most_bytes)), fmt::arg("longest", longest),
-                  fmt::arg("longest_text", format_size(longest)), fmt::arg("tickets", kTicketPath));
+                  fmt::arg("longest_text", format_size(longest)), fmt::arg("action", std::string(kTicketPath) + draw()));
   exchange.send_page(
       200, title,
       fmt::format("{}<script type=\"module\" nonce=\"{}\">{}</script>\n", form, nonce, kScript),

@@ -4,8 +4,8 @@
 
 namespace lh::drop {
 
-// The form's script makes up a ticket, posts to this path with the ticket after it, and meanwhile
-// gets the same path to learn how much has arrived.
+// Each copy of the form posts to this path with a ticket of its own after it. Its script adds a
+// slash and a further one for each try, and meanwhile asks at that path how much has arrived.
 inline constexpr std::string_view kTicketPath = "/.upload/";
 
 // The first page of `receive`. It needs no script.

@@ -20,6 +20,12 @@ constexpr std::uint64_t kMostFraming = kMostFiles * 1024;
 // RFC 2046's. Each piece of a body costs as much work as the boundary is long.
 constexpr std::size_t kLongestBoundary = 70;
 constexpr std::string_view kMessageName = "message.txt";
+constexpr std::string_view kCutName = "INCOMPLETE.txt";
+constexpr std::string_view kCutNote = "This tip was cut short, and may lack files.\n";
+// An open page asks twice a second. Its questions may stop for as long as a session takes to find a
+// new path, or as a browser lets a hidden tab sleep.
+constexpr auto kWatchedWithin = 2s;
+constexpr auto kLongestUnwatched = 75s;
 
 struct Refusal {
   unsigned status;
@@ -62,26 +68,30 @@ std::string unlike_a_message(std::string name) {
 // The message and files of one request.
 class Upload {
  public:
-  explicit Upload(const Inbox& inbox) : inbox_(inbox) {}
+  Upload(const Inbox& inbox, Exchange& exchange)
+      : inbox_(inbox),
+        exchange_(exchange),
+        ticket_(ticket_in(exchange.path())),
+        form_ticket_(ticket_.substr(0, ticket_.find('/'))) {}
 
-  void read(Exchange& exchange) {
-    const HttpMessage& request = exchange.request();
+  void read() {
+    const HttpMessage& request = exchange_.request();
     const bool form = request.method() == "POST" ||
                       lower_header(request, "content-type").starts_with("multipart/form-data");
     const std::uint64_t length = request.content_length().value_or(0);
     check_whole(request);
     check_size(length - (form ? std::min(length, kMostFraming) : 0));
     check_plain(request);
-    Progress::Transfer transfer(inbox_.progress, request.content_length(),
-                                ticket_in(exchange.path()));
+    Progress::Transfer& transfer =
+        transfer_.emplace(inbox_.progress, request.content_length(), ticket_);
     const auto read_into = [&](const HttpMessage::BodySink& sink) {
-      exchange.read_body([&](ByteSpan bytes) {
+      exchange_.read_body([&](ByteSpan bytes) {
         transfer.advance(bytes.size());
         sink(bytes);
       });
     };
     if (!form) {
-      begin(exchange.path());
+      begin(exchange_.path());
       read_into([this](ByteSpan bytes) { write(bytes); });
       return end();
     }
@@ -97,6 +107,21 @@ class Upload {
     if (!parts.take_end()) throw malformed();
     if (count_ == 0)
       throw Refusal{400, "There was nothing to send", "Write a message, or choose a file."};
+    if (tag_.empty()) return;
+    // Another try of the same form may have left the note, or be about to.
+    decide_note([] {});
+    std::error_code missing;
+    remove(cut_note(), missing);
+  }
+
+  // So that what was kept does not pass for the whole tip.
+  void note_cut() const try {
+    if (count_ == 0 || tag_.empty()) return;
+    decide_note([this] {
+      if (export_file(cut_note(), bytes_of(kCutNote))) inbox_.on_received(cut_note());
+    });
+  } catch (const Error& error) {
+    inbox_.on_failed(error.what());
   }
 
   // The files that are whole, under the names that were given: another would show what is there.
@@ -104,6 +129,10 @@ class Upload {
   bool in_a_file() const { return file_.has_value(); }
 
  private:
+  Path cut_note() const { return inbox_.folder / (tag_ + std::string(kCutName)); }
+  void decide_note(const std::function<void()>& write) const {
+    inbox_.kept->once(hash("note of a tip", {bytes_of(form_ticket_), bytes_of(tag_)}), write);
+  }
   static Refusal malformed() {
     return {400, "The upload was damaged", "Use the form, or send a file with PUT."};
   }
@@ -128,8 +157,7 @@ class Upload {
     check_plain(head);
     const std::string disposition = head.header("content-disposition").value_or("");
     if (const std::string name = file_name_in(disposition); !name.empty()) {
-      begin(name);
-      return;
+      return begin(name);
     }
     if (lower_header(head, "content-type").starts_with("multipart/")) {
       throw Refusal{415, "The form has a form inside it", "Send each file as a field of its own."};
@@ -137,12 +165,18 @@ class Upload {
     field_ = header_parameter(disposition, "name").value_or("");
     if (field_ == "message") message_.emplace();
   }
-  IncomingFile& begin(std::string_view name) {
-    if (count_ == kMostFiles) {
+  void begin(std::string_view name) {
+    // One message is not among the files.
+    if (count_ == kMostFiles + (tag_.empty() ? 0 : 1)) {
       throw Refusal{413, "Too many files", fmt::format("Send at most {} at a time.", kMostFiles)};
     }
     name_ = safe_name(name);
-    return file_.emplace(inbox_.folder);
+    if (!form_ticket_.empty()) mark_.emplace(form_ticket_, name);
+    file_.emplace(inbox_.folder);
+  }
+  void store(ByteSpan bytes) {
+    file_.value().write(bytes);
+    if (mark_) mark_->add(bytes);
   }
   void write(ByteSpan bytes) {
     check_size(bytes_ += bytes.size());
@@ -154,30 +188,54 @@ class Upload {
     }
     // A part that names no file is kept only if it has content: browsers send an empty one when
     // no file was chosen.
-    (file_ ? *file_ : begin(field_)).write(bytes);
+    if (!file_) begin(field_);
+    store(bytes);
   }
   void end() {
     if (const auto message = std::exchange(message_, std::nullopt)) keep_message(*message);
-    if (file_) keep(*file_, unlike_a_message(tag_ + name_), name_);
+    if (!file_) return;
+    if (ticket_ != form_ticket_) await_page();
+    keep(unlike_a_message(tag_ + name_), name_);
+  }
+  // Megabytes can still be on their way when a source closes the page, having picked the wrong
+  // file. So a page that asks after its upload must still be asking when a file has come.
+  void await_page() const {
+    for (auto waited = 0ms; transfer_.value().unwatched_for() > kWatchedWithin; waited += 100ms) {
+      if (waited >= kLongestUnwatched) throw Exchange::Cut();
+      exchange_.pause(100ms);
+    }
   }
   void keep_message(std::string_view message) {
     if (trimmed(message).empty()) return;
     const auto text = plain_text(message);
     if (!text) throw Refusal{415, "The message is not UTF-8 text", "Send it as a file."};
-    if (tag_.empty()) tag_ = to_hex(ByteSpan(Secret::generate().bytes).first(4)) + "-";
-    IncomingFile& file = begin({});
-    file.write(bytes_of(*text));
-    keep(file, tag_ + std::string(kMessageName), "Your message");
+    if (tag_.empty()) {
+      const auto source = form_ticket_.empty() ? Secret::generate().bytes
+                                               : hash("tag", {bytes_of(form_ticket_)}).bytes;
+      tag_ = to_hex(ByteSpan(source).first(4)) + "-";
+    }
+    begin({});
+    store(bytes_of(*text));
+    keep(tag_ + std::string(kMessageName), "Your message");
   }
-  void keep(IncomingFile& file, const std::string& name, std::string_view shown) {
-    inbox_.on_received(file.keep(name));
+  void keep(const std::string& name, std::string_view shown) {
+    IncomingFile& file = file_.value();
+    const auto give_name = [&] { inbox_.on_received(file.keep(name)); };
+    if (mark_) mark_->add(bytes_of(tag_));
+    mark_ ? inbox_.kept->once(mark_->finish(), give_name) : give_name();
     rows_ += fmt::format("<tr><td>{}<td>{}\n", escaped(shown), format_size(file.size()));
     file_.reset();
     ++count_;
   }
 
   const Inbox& inbox_;
+  Exchange& exchange_;
+  // See kTicketPath. Both are empty unless the request came from the form.
+  const std::string ticket_;
+  const std::string form_ticket_;
+  std::optional<Progress::Transfer> transfer_;
   std::optional<IncomingFile> file_;
+  std::optional<KeptParts::Mark> mark_;
   std::string name_;
   std::string field_;
   // While a form's message is being read.
@@ -190,12 +248,13 @@ class Upload {
 };
 
 void receive(const Inbox& inbox, Exchange& exchange) {
-  std::optional<Upload> upload(std::in_place, inbox);
+  std::optional<Upload> upload(std::in_place, inbox, exchange);
   std::optional<Refusal> refusal;
   try {
-    upload->read(exchange);
+    upload->read();
   } catch (const Exchange::Cut&) {
     if (upload->in_a_file()) inbox.on_failed("an upload was cut, and its last file is deleted");
+    upload->note_cut();
     throw;
   } catch (const Refusal& why) {
     refusal = why;
@@ -206,6 +265,7 @@ void receive(const Inbox& inbox, Exchange& exchange) {
     inbox.on_failed(error.what());
     refusal = {500, "The upload could not be stored", "The receiver cannot write to its folder."};
   }
+  if (refusal) upload->note_cut();
   const std::string kept = upload->table();
   upload.reset();
   constexpr std::string_view kBack = "<nav><a href=\"/\">Back to the form</a></nav>\n";
@@ -229,7 +289,7 @@ void Inbox::operator()(Exchange& exchange) const {
   if (exchange.path() == "/") return send_form(exchange, title, most_bytes);
   const std::string ticket = ticket_in(exchange.path());
   if (ticket.empty()) return exchange.send_page(404, "There is no such page", "");
-  const std::string json = progress.json_of(ticket);
+  const std::string json = progress.ask_after(ticket);
   exchange.send_head(200, json.size(), "Content-Type: application/json\r\n");
   if (method == "GET") exchange.send(bytes_of(json));
 }

@@ -2,6 +2,7 @@
 
 #include "base/files.h"
 #include "drop/exchange.h"
+#include "drop/kept_parts.h"
 #include "drop/progress.h"
 
 namespace lh::drop {
@@ -18,6 +19,7 @@ struct Inbox {
   std::function<void(const Path&)> on_received;
   // An upload was cut, or could not be stored. Any thread calls it.
   std::function<void(std::string_view why)> on_failed;
+  std::shared_ptr<KeptParts> kept = std::make_shared<KeptParts>();
 
   void operator()(Exchange& exchange) const;
 };

@@ -32,6 +32,11 @@ void Progress::Transfer::advance(std::size_t bytes) {
   progress_.done_ += bytes;
 }
 
+std::chrono::steady_clock::duration Progress::Transfer::unwatched_for() const {
+  const std::lock_guard lock(progress_.mutex_);
+  return std::chrono::steady_clock::now() - watched_;
+}
+
 std::string Progress::line() const {
   const std::lock_guard lock(mutex_);
   if (transfers_ == 0) return "";
@@ -41,10 +46,11 @@ std::string Progress::line() const {
   return fmt::format("{} of {} ({}%)", text, format_size(size_), done_ * 100 / size_);
 }
 
-std::string Progress::json_of(const std::string& ticket) const {
+std::string Progress::ask_after(const std::string& ticket) {
   const std::lock_guard lock(mutex_);
   const auto found = by_ticket_.find(ticket);
   const bool known = found != by_ticket_.end();
+  if (known) found->second->watched_ = std::chrono::steady_clock::now();
   return fmt::format(R"({{"done":{},"size":{}}})", known ? found->second->done_ : 0,
                      known ? found->second->size_.value_or(0) : 0);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <map>
 #include <mutex>
@@ -20,6 +21,8 @@ class Progress {
     Transfer& operator=(const Transfer&) = delete;
     ~Transfer();
     void advance(std::size_t bytes);
+    // Since it began, or was last asked after.
+    std::chrono::steady_clock::duration unwatched_for() const;
 
    private:
     friend Progress;
@@ -28,16 +31,17 @@ class Progress {
     std::string ticket_;
     std::optional<std::uint64_t> size_;
     std::uint64_t done_ = 0;
+    std::chrono::steady_clock::time_point watched_ = std::chrono::steady_clock::now();
   };
 
   // Such as "2 transfers: 1.2 GB of 4.0 GB (30%)". Empty if there is none.
   std::string line() const;
   // Such as {"done":1000,"size":4000}. Both are 0 if no transfer has that ticket.
-  std::string json_of(const std::string& ticket) const;
+  std::string ask_after(const std::string& ticket);
 
  private:
   mutable std::mutex mutex_;
-  std::map<std::string, const Transfer*> by_ticket_;
+  std::map<std::string, Transfer*> by_ticket_;
   std::size_t transfers_ = 0;
   std::size_t unsized_ = 0;
   std::uint64_t size_ = 0;
