@@ -160,7 +160,11 @@ int retire(const Arguments& arguments) {
     vault.tell_generation();
     return 0;
   }
-  const auto left = std::chrono::ceil<std::chrono::seconds>(vault.ledger.last_end() - vault.now);
+  // A clock that was once fast leaves the ledger with an end that no file could reach.
+  const std::chrono::seconds longest =
+      NetworkFile::load(arguments["network"].path()).parameters.period * SigningKeys::kMostPeriods;
+  const auto left = std::min(
+      std::chrono::ceil<std::chrono::seconds>(vault.ledger.last_end() - vault.now), longest);
   const SigningKeys keys =
       vault.export_keys(arguments, std::max(left, arguments["for"].duration()));
   print_line(fmt::format("{} is retired once a host has this file; keep that host running until {}",

@@ -4,7 +4,7 @@ import os
 import re
 import shutil
 
-from harness import Host, echo, eventually, known_issue, promised, run
+from harness import Host, echo, eventually, known_issue, promised, run, wrong_by
 from harness.replicas import Origin, visit
 from replica.test_standby import host_with, sign
 
@@ -12,6 +12,13 @@ from replica.test_standby import host_with, sign
 def new_vault(lab):
     vault = lab.folder("vault")
     return vault, run("service", "key", "default", "--state", vault).stdout.strip()
+
+
+def test_a_vault_whose_clock_was_once_decades_fast_can_still_retire(lab, network):
+    vault, _ = new_vault(lab)
+    sign(vault, network, lab.folder("keys"), "2d", env=os.environ | wrong_by(30 * 365 * 86400))
+    flags = ["--network", network.file, "--out", lab.folder("keys") / "default.signing"]
+    assert "is retired" in run("service", "retire", "default", "--state", vault, *flags).stdout
 
 
 @known_issue
