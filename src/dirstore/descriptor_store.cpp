@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/disk.h"
 #include "directory/descriptor.h"
 #include "wire/codec.h"
 
@@ -12,6 +13,7 @@ constexpr std::size_t kIncarnationsKept = 16;
 constexpr std::size_t kMostErasedAtOnce = 4096;
 // Catching up may double the limit. Two liars leave half of that for what honest seats hold.
 constexpr std::uint64_t kOverdraftShares = 4;
+constexpr std::ptrdiff_t kMostLiars = 2;
 
 // The descriptors come last, oldest period first. Release 0.3.0 used the keys {0, 1} to {0, 3}.
 constexpr ByteArray<1> kPastKey{0};
@@ -135,12 +137,21 @@ bool DescriptorStore::may_copy(const NodeId& peer, std::uint64_t bytes) {
   least_used_ = std::min(least_used_, used_);
   if (bytes == 0 || used_ + bytes <= limit_) return true;
   std::uint64_t& overdraft = overdrafts_[peer];
-  if (used_ / 2 >= limit_) return false;
-  // Shares are not stored. Those after a restart are of the room that is left, and so leave some.
-  const std::uint64_t room = limit_ - (std::max(least_used_, limit_) - limit_);
-  if (overdraft >= room / kOverdraftShares) return false;
+  if (is_overdrawn(overdraft)) return false;
   overdraft += bytes;
   return true;
+}
+
+bool DescriptorStore::is_overdrawn(std::uint64_t overdraft) const {
+  if (used_ / 2 >= limit_) return true;
+  // Shares are not stored. Those after a restart are of the room that is left, and so leave some.
+  const std::uint64_t room = limit_ - (std::max(least_used_, limit_) - limit_);
+  return overdraft >= room / kOverdraftShares;
+}
+
+bool DescriptorStore::has_no_room_for_copies() const {
+  const auto refused = [this](const auto& peer) { return is_overdrawn(peer.second); };
+  return used_ > limit_ && std::ranges::count_if(overdrafts_, refused) > kMostLiars;
 }
 
 void DescriptorStore::add_notice(Notices::Notice notice) {
@@ -194,6 +205,10 @@ void DescriptorStore::tidy(Period oldest, Period oldest_derived) {
     return !find(notice.arc, notice.key).is_below(notice.precedence);
   });
   if (may_have_expired_ || records_unsaved_) flush_soon();
+}
+
+bool DescriptorStore::hangs() const {
+  return committing_ && scheduler_.now() > committed_at_ + kDiskHungAfter;
 }
 
 void DescriptorStore::probe_after(Duration idle) {

@@ -102,6 +102,10 @@ class DescriptorStore {
   std::size_t count() const { return count_; }
   // Why the last commit failed, if it did.
   const std::optional<std::string>& failure() const { return failure_; }
+  // A commit has been under way for so long that it may never end.
+  bool hangs() const;
+  // More seats than may lie have offered it more than it will copy.
+  bool has_no_room_for_copies() const;
   Duration failing_for() const { return failure_ ? scheduler_.now() - failing_since_ : 0s; }
   bool has_saved_records() const { return records_ == saved_records_; }
 
@@ -163,6 +167,7 @@ class DescriptorStore {
   };
 
   static std::uint64_t less_copies(std::uint64_t used, const Copies& copies);
+  bool is_overdrawn(std::uint64_t overdraft) const;
   void load();
   void recount();
   void flush_soon();

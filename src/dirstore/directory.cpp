@@ -94,8 +94,19 @@ std::vector<wire::ArcName> Directory::sure_arcs() const {
   return arcs;
 }
 
+std::optional<std::string> Directory::why_it_cannot_store() const {
+  if (descriptors_.failure())
+    return "cannot write the descriptor store: " + *descriptors_.failure();
+  if (!descriptors_.readable())
+    return "cannot read the descriptor store; restart the relay to replace it";
+  if (descriptors_.hangs()) return "its disk has stopped answering";
+  if (descriptors_.has_no_room_for_copies() && lagging())
+    return "the descriptor store is too small to catch up with the other seats; raise --storage";
+  return std::nullopt;
+}
+
 SeatHealth Directory::health() const {
-  SeatHealth health{.cannot_store = descriptors_.failure() || !descriptors_.readable()};
+  SeatHealth health{.cannot_store = why_it_cannot_store().has_value()};
   for (const wire::ArcName& arc : sure_arcs()) health.sure.push_back({arc.ring.period, arc.index});
   return health;
 }

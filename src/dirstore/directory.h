@@ -29,6 +29,8 @@ class Directory {
   void handle_peer(const NodeId& peer, ByteSpan request, Courier::Answered reply);
 
   std::vector<wire::ArcName> sure_arcs() const;
+  // The authorities replace it if this lasts.
+  std::optional<std::string> why_it_cannot_store() const;
   SeatHealth health() const;
   // Whether it can seal a generation though it cannot store.
   bool seals_by_label() const { return label_.works(); }

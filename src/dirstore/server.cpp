@@ -67,10 +67,7 @@ std::optional<Incarnation> DirectoryServer::incarnation_to_list() const {
 }
 
 std::optional<std::string> DirectoryServer::trouble() const {
-  const DescriptorStore& descriptors = state_->directory.descriptors();
-  if (descriptors.failure()) return "cannot write the descriptor store: " + *descriptors.failure();
-  if (!descriptors.readable())
-    return "cannot read the descriptor store; restart the relay to replace it";
+  if (auto why = state_->directory.why_it_cannot_store()) return why;
   if (state_->directory.full()) {
     return "the descriptor store has reached its limit, and refuses new services";
   }

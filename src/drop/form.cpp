@@ -13,7 +13,8 @@ namespace {
 
 // The message comes first, so that it is kept even if a file is cut. It has no `maxlength`, with
 // which a browser would drop the end of a pasted text without a word.
-constexpr std::string_view kForm = R"(<form method="post" action="{action}" enctype="multipart/form-data"
+constexpr std::string_view kForm =
+    R"(<form method="post" action="{action}" enctype="multipart/form-data"
  accept-charset="utf-8" data-most="{most}" data-most-text="{most_text}" data-longest="{longest}">
 <fieldset>
 <p><label for="message">Message</label>
@@ -115,10 +116,10 @@ void send_form(Exchange& exchange, std::string_view title, std::uint64_t most_by
   const std::uint64_t longest = std::min<std::uint64_t>(most_bytes, kLongestMessage);
   const auto draw = [] { return to_hex(ByteSpan(Secret::generate().bytes).first(16)); };
   const std::string nonce = draw();
-  const std::string form =
-      fmt::format(kForm, fmt::arg("most", most_bytes),
-                  fmt::arg("most_text", format_size(most_bytes)), fmt::arg("longest", longest),
-                  fmt::arg("longest_text", format_size(longest)), fmt::arg("action", std::string(kTicketPath) + draw()));
+  const std::string form = fmt::format(
+      kForm, fmt::arg("most", most_bytes), fmt::arg("most_text", format_size(most_bytes)),
+      fmt::arg("longest", longest), fmt::arg("longest_text", format_size(longest)),
+      fmt::arg("action", std::string(kTicketPath) + draw()));
   exchange.send_page(
       200, title,
       fmt::format("{}<script type=\"module\" nonce=\"{}\">{}</script>\n", form, nonce, kScript),

@@ -193,6 +193,24 @@ TEST_F(PeerWithJunk, BuysNoSpaceInALaterPeriod) {
   EXPECT_EQ(scene_.directory(seats_[1])->descriptors().offered(), used());
 }
 
+TEST(Directory, SaysThatItCannotStoreIfItHasNoRoomToCatchUp) {
+  Scene roomy({.only_service_arcs = true});
+  for (int i = 0; i < 300; ++i) roomy.store_large(roomy.neighbour(roomy.period()));
+  roomy.run(1s);
+  Scene scene({.storage_limit = 100 * kLargeDescriptor, .only_service_arcs = true});
+  scene.authorities_work = false;
+  const std::vector<World::Node> seats = scene.seats();
+  for (const World::Node seat : seats) {
+    scene.crash(seat);
+    if (seat != seats[0]) scene.disk(seat) = roomy.disk(seat);
+  }
+  for (const World::Node seat : seats) scene.restart(seat, 0);
+  scene.run(1min);
+  ASSERT_FALSE(scene.sure(seats[0], scene.period()));
+  EXPECT_TRUE(scene.directory(seats[0])->health().cannot_store);
+  EXPECT_FALSE(scene.directory(seats[1])->health().cannot_store);
+}
+
 TEST(Directory, AsksTheTollOfItsNetworksStage) {
   for (const auto& [stage, effort] :
        {std::pair(TollStage::kBeforeSteady, 9), std::pair(TollStage::kSteadyStarted, 13),

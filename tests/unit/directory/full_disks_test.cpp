@@ -62,6 +62,18 @@ TEST_F(FullDisks, OneThatIsSentNothingFindsOutBeforeItCouldSucceedAnother) {
   EXPECT_TRUE(directory(a)->health().cannot_store);
 }
 
+TEST(HungDisks, TwoAreReplacedSoThatAnotherSeatCanDie) {
+  Scene scene;
+  scene.published();
+  const std::vector<World::Node> seats = scene.seats();
+  for (const World::Node relay : {seats[0], seats[1]}) scene.disk(relay).hung = true;
+  scene.run_signed(kDiskHungAfter + 3 * scene.calendar().removal_delay());
+  scene.crash(seats[2]);
+  const Revision before = scene.acknowledged(scene.period());
+  scene.published();
+  EXPECT_GT(scene.acknowledged(scene.period()), before);
+}
+
 TEST(FullDisksOnEveryArc, ThreeOrFourAreReplacedAndFetchesKeepAQuorumMeanwhile) {
   for (std::uint64_t seed = 0; seed < 8; ++seed) {
     Scene scene({.seed = seed});

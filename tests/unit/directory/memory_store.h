@@ -11,6 +11,8 @@ struct Disk {
   std::map<Bytes, Bytes> records;
   bool failing = false;
   bool unreadable = false;
+  // A commit that begins now never ends.
+  bool hung = false;
   std::optional<std::string> label;
   // Even the label cannot change.
   bool read_only = false;
@@ -30,6 +32,7 @@ class MemoryStore final : public Store {
   bool readable() const override { return !disk_.unreadable; }
 
   void commit(std::vector<Change> changes, Committed done) override {
+    if (disk_.hung) return;
     if (!readable()) return timer_.start(delay_, [done] { done("Read-only file system"); });
     timer_.start(delay_, [this, changes = std::move(changes), done = std::move(done)] {
       if (disk_.failing) return done("No space left on device");

@@ -119,7 +119,8 @@ void World::tick(unsigned count) {
   after(250ms, [=, this] { tick(count + 1); });
   // To save time, only while a beat may change something.
   const auto long_failing = [](const Machine& machine) {
-    return machine.directory && machine.directory->descriptors().failing_for() > 20s;
+    return machine.directory &&
+           (machine.directory->descriptors().failing_for() > 20s || machine.disk.hung);
   };
   const bool any_down =
       roster().count(Purpose::kAny) < options.relays || std::ranges::any_of(nodes_, long_failing);
