@@ -29,9 +29,9 @@ Setback setback_of(const wire::IntroUnheard& unheard) {
 
 }  // namespace
 
-Introducer::Introducer(Origin& origin, Workers& solvers, Request request)
+Introducer::Introducer(Origin& origin, PuzzleQueue& puzzles, Request request)
     : origin_(origin),
-      solvers_(solvers),
+      puzzles_(puzzles),
       request_(std::move(request)),
       colour_(other(colour_of(request_.service))),
       circuits_(request_.circuits ? request_.circuits
@@ -115,27 +115,19 @@ bool Introducer::seal() {
 }
 
 void Introducer::retry(const wire::IntroBusy& busy) {
-  if (!seal()) return;
+  if (!seal() || !rendezvous_.circuit) return;
   const Digest challenge =
       wire::intro_challenge(request_.point.token, busy.seed, handshake_->message());
-  solve({challenge, busy.effort}, busy.seed, origin_.loop().now() + busy.retry_after);
-}
-
-void Introducer::solve(const puzzle::Solver& solver, const wire::PuzzleSeed& seed,
-                       Time not_before) {
-  const std::size_t tries = kTriesInSlice * (request_.resume ? kResumesShare : 1);
-  const auto slice = [solver = solver, tries]() mutable {
-    const auto solution = solver.run(tries);
-    return std::pair(solver, solution);
-  };
-  solvers_.compute(slice, lifetime_.guard([this, seed, not_before](const auto& sliced) {
-    if (!rendezvous_.circuit) return;
-    if (!sliced.second) return solve(sliced.first, seed, not_before);
-    pause_.start_at(not_before, [this, work = wire::Work{seed, *sliced.second}] {
+  const auto solved = [this, seed = busy.seed,
+                       not_before = origin_.loop().now() +
+                                    busy.retry_after](const puzzle::Solution& solution) {
+    pause_.start_at(not_before, [this, work = wire::Work{seed, solution}] {
       send(work);
       on_resent();
     });
-  }));
+  };
+  puzzle_.emplace(puzzles_, request_.service, puzzle::Solver(challenge, busy.effort),
+                  kTriesInSlice * (request_.resume ? kResumesShare : 1), solved);
 }
 
 void Introducer::send(const std::optional<wire::Work>& work) {
@@ -294,6 +286,7 @@ void Introducer::suspect() {
 
 void Introducer::close() {
   stage_ = Stage::kQuiet;
+  puzzle_.reset();
   pause_.stop();
   to_point_.reset();
   rendezvous_.circuit.reset();

@@ -3,6 +3,7 @@
 #include "circuit/passenger.h"
 #include "circuit/visit_circuits.h"
 #include "client/attempt.h"
+#include "client/puzzle_queue.h"
 #include "directory/descriptor.h"
 #include "session/early.h"
 
@@ -30,8 +31,7 @@ class Introducer final : public Attempt {
     std::shared_ptr<Passenger> passenger;
   };
 
-  // Puzzles are solved on `solvers`.
-  Introducer(Origin& origin, Workers& solvers, Request request);
+  Introducer(Origin& origin, PuzzleQueue& puzzles, Request request);
 
   bool board(const Fetched& descriptor) override;
   void retry(const wire::IntroBusy& busy) override;
@@ -49,7 +49,6 @@ class Introducer final : public Attempt {
 
   void ride();
   bool seal();
-  void solve(const puzzle::Solver& solver, const wire::PuzzleSeed& seed, Time not_before);
   void send(const std::optional<wire::Work>& work);
   void listen(std::unique_ptr<Circuit> to_point);
   void hear(ByteSpan message);
@@ -66,7 +65,7 @@ class Introducer final : public Attempt {
   void fail(Setback setback);
 
   Origin& origin_;
-  Workers& solvers_;
+  PuzzleQueue& puzzles_;
   Request request_;
   Colour colour_;
   const std::shared_ptr<VisitCircuits> circuits_;
@@ -80,6 +79,7 @@ class Introducer final : public Attempt {
   std::optional<wire::EarlyKey> early_key_;
   // Of the key under which this hello has sent early data.
   std::optional<wire::KeeperId> keeper_;
+  std::optional<PuzzleQueue::Puzzle> puzzle_;
   Timer pause_;
   Timer rendezvous_due_{origin_.loop()};
   Lifetime lifetime_;

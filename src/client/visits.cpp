@@ -132,7 +132,7 @@ class Visits::Port final : public VisitPort {
     request.point = {first_->seat, wire::seat_token(first_->seat, first_->get.key)};
     request.period = first_->get.ring.period;
     request.passenger = passenger_;
-    return std::make_unique<Introducer>(visits_.origin_, visits_.solvers_, std::move(request));
+    return std::make_unique<Introducer>(visits_.origin_, visits_.puzzles_, std::move(request));
   }
 
   void look_up(bool quorum, std::function<void(const Fetched&)> on_hint,
@@ -177,7 +177,7 @@ class Visits::Port final : public VisitPort {
     }
     // The service may have been opened to all since the key was made.
     if (!listed_in.is_private) request.client_key.reset();
-    return std::make_unique<Introducer>(visits_.origin_, visits_.solvers_, std::move(request));
+    return std::make_unique<Introducer>(visits_.origin_, visits_.puzzles_, std::move(request));
   }
 
  private:
@@ -239,7 +239,7 @@ class Visits::Port final : public VisitPort {
 
 Visits::Visits(Origin& origin, Workers& solvers, SessionBudget& budget, Path state)
     : origin_(origin),
-      solvers_(solvers),
+      puzzles_(solvers),
       budget_(budget),
       state_(std::move(state)),
       paces_{pace_behind(origin, Colour::kAmber), pace_behind(origin, Colour::kBlue)} {}

@@ -7,6 +7,7 @@
 #include "client/key_watch.h"
 #include "client/keyring.h"
 #include "client/line_pace.h"
+#include "client/puzzle_queue.h"
 #include "client/visit.h"
 #include "proxy/dialect.h"
 #include "session/tunnel.h"
@@ -78,7 +79,7 @@ class Visits {
   std::shared_ptr<Offered> offered_to(const Visitor& visitor, bool resuming);
 
   Origin& origin_;
-  Workers& solvers_;
+  PuzzleQueue puzzles_;
   SessionBudget& budget_;
   Path state_;
   Keyring* keys_ = nullptr;

@@ -79,11 +79,12 @@ TEST_F(SilentRelays, AnAttemptSoonSaysThatItsRendezvousPointIsOverdue) {
     point = relay.id;
     machine_of(relay.id).cut();
   }
+  PuzzleQueue puzzles(origin().workers());
   std::optional<Introducer> attempt;
   bool overdue = false;
   client.process->defer([&] {
     Introducer& begun = attempt.emplace(
-        origin(), origin().workers(),
+        origin(), puzzles,
         Introducer::Request{
             .service = IdentityKey(Secret::generate()).public_key(),
             .point = {.relay = point, .key = DhKey(Secret::generate()).public_key()}});

@@ -8,7 +8,7 @@
 namespace lh {
 
 // A machine whose packets all vanish. It opens no socket.
-class CutOffLoop final : public ManualTime<Loop> {
+class CutOffLoop : public ManualTime<Loop> {
  public:
   std::unique_ptr<Dialling> dial(const SocketAddress& address, Dialling::Close /*close*/,
                                  const std::optional<Endpoint>& /*source*/) override {

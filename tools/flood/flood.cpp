@@ -151,7 +151,7 @@ void Flood::introduce(Shot& shot) {
     kept->set_trunk_works(true);
     circuits = kept;
   }
-  shot.introducer = std::make_unique<Introducer>(*origin, solvers_,
+  shot.introducer = std::make_unique<Introducer>(*origin, puzzles_,
                                                  Introducer::Request{.service = options_.service,
                                                                      .point = shot.target->point,
                                                                      .port = options_.port,

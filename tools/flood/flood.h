@@ -111,6 +111,8 @@ class Flood {
   const Options options_;
   const Time made_;
   Workers solvers_;
+  // `fire` does the rationing.
+  PuzzleQueue puzzles_{solvers_, SIZE_MAX};
   SessionBudget budget_;
   std::list<Origin> origins_;
   std::optional<Visits> visits_;

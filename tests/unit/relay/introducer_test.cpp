@@ -19,7 +19,7 @@ struct IntroducerTest : SwitchboardTest {
       point_ = std::move(hop);
       for (const wire::IntroReply& reply : replies) point_->send(wire::encode(reply));
     };
-    introducer_.emplace(*origin_, workers_,
+    introducer_.emplace(*origin_, puzzles_,
                         Introducer::Request{.point = {.relay = nodes_.back()->peer.id,
                                                       .key = nodes_.back()->keys.current()}});
   }
@@ -28,6 +28,7 @@ struct IntroducerTest : SwitchboardTest {
   TestNetwork network_{seeded_, 1, test_parameters(5, Parameters().period)};
   std::optional<Origin> origin_;
   std::unique_ptr<Hop> point_;
+  PuzzleQueue puzzles_{workers_};
   std::optional<Introducer> introducer_;
 };
 

@@ -19,7 +19,7 @@ class RideTest : public SwitchboardTest {
     }));
     passenger_->seat = nodes_.back()->peer.id;
     introducer_.emplace(
-        *origin_, workers_,
+        *origin_, puzzles_,
         Introducer::Request{.period = Period{}, .early = early_, .passenger = passenger_});
     introducer_->on_met = [this](Meeting& /*meeting*/) { met_ = true; };
     introducer_->on_failed = [this](Setback /*why*/) { met_ = false; };
@@ -68,6 +68,7 @@ class RideTest : public SwitchboardTest {
   std::optional<Origin> origin_;
   std::shared_ptr<EarlyData> early_ = std::make_shared<EarlyData>(loop_, [] { return Bytes{1}; });
   std::shared_ptr<Passenger> passenger_ = std::make_shared<Passenger>();
+  PuzzleQueue puzzles_{workers_};
   std::optional<Introducer> introducer_;
   std::optional<StemCourier> courier_;
   std::unique_ptr<Hop> seat_;
