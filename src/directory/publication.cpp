@@ -20,8 +20,6 @@ constexpr Duration kStemsKept = 1min;
 // Between tries at one seat, while the descriptor is not acknowledged and after it is.
 constexpr Duration kLongestPause = 8s;
 constexpr Duration kLongestLatePause = 60s;
-// About a tenth of a second of work.
-constexpr puzzle::Effort kSmallToll = 10;
 constexpr unsigned kTriesWhileUnsure = 4;
 // The roster's word that a seat is down counts as this many failures.
 constexpr unsigned kTriesInDownMark = 5;
@@ -64,8 +62,9 @@ Json Acknowledgement::json() const {
           {"acknowledged_by", std::move(seats)}};
 }
 
-Publication::Publication(const PublicationContext& context, Bytes descriptor)
+Publication::Publication(const PublicationContext& context, TollPayer& payer, Bytes descriptor)
     : context_(context),
+      payer_(payer),
       descriptor_(std::move(descriptor)),
       digest_(descriptor_digest(descriptor_)),
       started_(context.scheduler.now()),
@@ -131,7 +130,9 @@ void Publication::step_soon() {
 }
 
 void Publication::retry(Duration spread) {
-  for (Holder& holder : holders_) holder.again_at = {};
+  for (Holder& holder : holders_) {
+    if (holder.toll == 0) holder.again_at = {};
+  }
   const Time now = context_.scheduler.now();
   if (audit_at_ != Time::max() && now >= audit_hurried_at_ + audit_gap()) {
     audit_hurried_at_ = now;
@@ -155,8 +156,8 @@ void Publication::step() {
   if (now >= audit_at_ && !has_begun() && context_.rings.view().has_started(Capability::kSteady))
     audit_at_ = Time::max();
   if (now >= audit_at_) audit();
-  pay_tolls();
   acknowledge();
+  pay_tolls();
   Time wake = std::min({offer_to_seats(), offer_to_spares()});
 
   const bool waiting = std::ranges::any_of(holders_, &Holder::waiting);
@@ -205,7 +206,6 @@ void Publication::follow_roster() {
   if (!current || *current == seating_) return;
   if (current->arc != seating_.arc || current->seed != seating_.seed) {
     holders_.clear();
-    payer_.reset();
     acknowledgement_.reset();
   }
   // The seats that stay still hold it, so once it is acknowledged only the new ones are sent it.
@@ -236,8 +236,9 @@ std::size_t Publication::votes() const {
 }
 
 bool Publication::is_failing(const Holder& holder) const {
-  return context_.rings.is_down(holder.id) ||
-         (!holder.holding && (holder.tries > 0 || (holder.waiting && settled_)));
+  if (context_.rings.is_down(holder.id)) return true;
+  if (holder.toll > 0) return holder.toll > accepted_toll_;
+  return !holder.holding && (holder.tries > 0 || (holder.waiting && settled_));
 }
 
 std::size_t Publication::working_seats() const {
@@ -296,20 +297,17 @@ Time Publication::offer_to_spares() {
   for (const NodeId& spare : rings.spares(seating_.arc)) {
     Holder& one = holder(spare);
     if (!one.holding) wake = std::min(wake, offer(one));
-    if (one.tries == 0 && ++hopeful == rings.k()) break;
+    if (one.tries == 0 && one.toll <= accepted_toll_ && ++hopeful == rings.k()) break;
   }
   return wake;
 }
 
 Time Publication::offer(Holder& holder) {
   if (holder.waiting) return Time::max();
-  if (holder.again_at > context_.scheduler.now()) return holder.again_at;
-  ask(holder, put());
+  const bool can_pay = holder.toll > 0 && holder.toll <= solved();
+  if (!can_pay && holder.again_at > context_.scheduler.now()) return holder.again_at;
+  ask(holder, Request::kPut);
   return Time::max();
-}
-
-wire::PutDescriptor Publication::put() const {
-  return {seating_.arc.ring.derived, descriptor_, payer_ ? payer_->solution() : std::nullopt};
 }
 
 void Publication::acknowledge() {
@@ -329,7 +327,7 @@ void Publication::acknowledge() {
   }
   // The first to answer may have lost their disks since, and caught up before the last had it.
   for (Holder& one : holders_) {
-    if (counts(one) && !one.waiting && !one.lease.covers(latest)) ask(one, audit_request());
+    if (counts(one) && !one.waiting && !one.lease.covers(latest)) ask(one, Request::kAudit);
   }
 }
 
@@ -353,51 +351,68 @@ void Publication::audit(Haste haste) {
   // A rival writes to no spare while the seats work.
   if (!short_of_seats())
     std::erase_if(idle, [this](const Holder* one) { return !seating_.has(one->id); });
-  if (!idle.empty()) ask(*idle[context_.random.below(idle.size())], audit_request(), haste);
+  if (!idle.empty()) ask(*idle[context_.random.below(idle.size())], Request::kAudit, haste);
 }
 
-// A large toll is paid only when two directories ask it, or there is no quorum without the one
-// that does. So one alone cannot wear a host out. The largest, which take minutes, are paid only
-// if no lower one would make a quorum.
+// The cheaper goes first of a quorum's toll and the fair one, which wins more seats.
 void Publication::pay_tolls() {
-  if (std::ranges::none_of(holders_, &Holder::toll)) return;
-  const bool needed = !acknowledgement_ && working_seats() < seating_.write_quorum();
-  const puzzle::Effort highest = highest_toll(toll_stage(context_.rings.view()));
-  puzzle::Effort effort = 0;
+  std::vector<puzzle::Effort> asked;
   for (const Holder& one : holders_) {
-    const auto asking = std::ranges::count_if(
-        holders_, [&](const Holder& other) { return other.toll >= one.toll; });
-    const bool fair = asking > 1 || (needed && seating_.has(one.id));
-    const auto cheaper = std::ranges::count_if(holders_, [&](const Holder& other) {
-      return other.toll > 0 && other.toll < one.toll && seating_.has(other.id);
-    });
-    const bool vital =
-        needed && seating_.has(one.id) &&
-        working_seats() + static_cast<std::size_t>(cheaper) < seating_.write_quorum();
-    const puzzle::Effort most = vital ? highest : fair ? kLegacyToll : kSmallToll;
-    if (one.toll <= most) effort = std::max(effort, one.toll);
+    if (one.toll > 0) asked.push_back(one.toll);
   }
-  if (effort <= (payer_ ? payer_->effort() : 0)) return;
-  payer_ = std::make_unique<TollPayer>(context_.scheduler, context_.next_slice,
-                                       toll_challenge(context_.rings.seed(seating_.arc.ring), key_),
-                                       effort);
-  payer_->on_solved = [this] {
-    for (Holder& one : holders_) {
-      if (one.toll > 0) one.again_at = {};
-    }
-    step_soon();
-  };
+  if (asked.empty()) return payer_.rest();
+  const puzzle::Effort paid = solved();
+  const auto for_quorum = toll_for_quorum();
+  const puzzle::Effort fair = fair_toll(std::move(asked));
+  const puzzle::Effort least = for_quorum.value_or(0);
+  accepted_toll_ = std::max({paid, fair, least});
+  if (accepted_toll_ == paid) return payer_.rest();
+  const puzzle::Effort cheaper = std::min(fair, least);
+  const Period period = seating_.arc.ring.period;
+  payer_.pay(toll_challenge(seating_.seed, key_),
+             {.optional = for_quorum && least <= paid,
+              .period_over = context_.rings.view().now() >= context_.rings.calendar().end(period),
+              .period = period,
+              .effort = cheaper > paid ? cheaper : accepted_toll_},
+             [this] { step_soon(); });
 }
 
-void Publication::ask(Holder& holder, const wire::DirectoryRequest& request, Haste haste) {
+// A seat that has yet to answer is taken to ask nothing. Nothing if no toll would make a quorum.
+std::optional<puzzle::Effort> Publication::toll_for_quorum() const {
+  std::vector<puzzle::Effort> asked;
+  for (const Holder& one : holders_) {
+    const bool is_down = context_.rings.is_down(one.id);
+    if (!seating_.has(one.id) || (is_down && acknowledgement_)) continue;
+    const bool is_free =
+        one.holding ? counts(one) || !seating_.binding : one.tries == 0 && !is_down;
+    if (is_free || one.toll > 0) asked.push_back(one.toll);
+  }
+  return least_toll(std::move(asked), votes_needed());
+}
+
+std::optional<puzzle::Solution> Publication::solution() const {
+  const bool stands =
+      payer_.solution() && payer_.challenge() == toll_challenge(seating_.seed, key_);
+  return stands ? payer_.solution() : std::nullopt;
+}
+
+Bytes Publication::encode_for(Holder& holder, Request request) {
+  if (request == Request::kAudit)
+    return wire::encode<wire::DirectoryRequest>(wire::AuditDescriptor{seating_.arc.ring, key_});
+  holder.offered = solved();
+  return wire::encode<wire::DirectoryRequest>(
+      wire::PutDescriptor{seating_.arc.ring.derived, descriptor_, solution()});
+}
+
+void Publication::ask(Holder& holder, Request request, Haste haste) {
   holder.waiting = true;
   holder.ticket.reset();
   holder.turn.reset();
-  Task send = [this, &holder, encoded = wire::encode(request)] {
+  Task send = [this, &holder, request] {
     holder.ticket.reset();
     if (!holder.courier) holder.courier = context_.courier();
     if (can_wait()) holder.courier->relax();
-    holder.courier->ask(holder.id, encoded,
+    holder.courier->ask(holder.id, encode_for(holder, request),
                         [this, &holder, asked = context_.scheduler.now()](
                             const std::optional<Bytes>& bytes) { take(holder, asked, bytes); });
   };
@@ -428,7 +443,11 @@ void Publication::take(Holder& holder, Time asked, const std::optional<Bytes>& b
   landed_ |= holder.holding.has_value();
   holder.declined = declined != nullptr ? std::optional(*declined) : std::nullopt;
   const auto* toll = reply ? std::get_if<wire::Toll>(&*reply) : nullptr;
-  holder.toll = toll != nullptr ? toll->effort : 0;
+  const puzzle::Effort effort = toll != nullptr ? toll->effort : 0;
+  const bool is_price =
+      effort > holder.offered && effort <= highest_toll(toll_stage(context_.rings.view()));
+  holder.toll = is_price ? effort : 0;
+  holder.unfair_toll = is_price ? 0 : effort;
   holder.waiting = false;
   holder.turn.reset();
 
@@ -437,7 +456,7 @@ void Publication::take(Holder& holder, Time asked, const std::optional<Bytes>& b
 
   const bool done =
       seating_.has(holder.id) && seating_.binding ? counts(holder) : holder.holding.has_value();
-  holder.tries = done ? 0 : holder.tries + 1;
+  holder.tries = done || is_price ? 0 : holder.tries + 1;
   holder.was_down = !reply && context_.rings.is_known_down(holder.id);
   const bool unneeded = !reply && can_wait();
   const unsigned more = holder.was_down ? kTriesInDownMark : unneeded ? kTriesInSilence : 0;
@@ -446,6 +465,10 @@ void Publication::take(Holder& holder, Time asked, const std::optional<Bytes>& b
       pause_after(holder.tries + more,
                   acknowledgement_ || holder.was_down ? kLongestLatePause : kLongestPause,
                   context_.random);
+  // It is asked again once that is solved. Until then only a lower price could be learned.
+  if (is_price)
+    holder.again_at =
+        context_.scheduler.now() + context_.random.between(audit_gap(), 2 * audit_gap());
   if (holder.declined == wire::Declined::kNotResponsible ||
       (holding != nullptr && context_.rings.is_newer(seating_, holding->standing))) {
     context_.rings.refresh();
@@ -472,7 +495,7 @@ bool Publication::findable() const {
   // A seat that has never taken it may be silent to this host alone. Were it dead, the authorities
   // would mark it, if they are at work.
   const auto may_answer = [&](const Holder& one) {
-    return one.tries == 0 || one.declined || one.toll > 0 ||
+    return one.tries == 0 || one.declined || one.unfair_toll > 0 ||
            (!one.lease.granted() && rings.view().time_confirmed());
   };
   // Enough seats that answer without it, or with an older one, would end a visit's search.
@@ -496,7 +519,7 @@ bool Publication::under_way() const {
 }
 
 std::string Publication::trouble() const {
-  const std::size_t needed = acknowledgement_ ? seating_.quorum() : seating_.write_quorum();
+  const std::size_t needed = votes_needed();
   if (acknowledgement_ && votes() >= needed) return {};
   if (under_way()) return "publishing is under way";
   if (seating_.arc.ring.derived) {
@@ -511,8 +534,20 @@ std::string Publication::trouble() const {
   const auto refusing = std::ranges::find_if(
       holders_, [this](const Holder& one) { return one.declined && seating_.has(one.id); });
   if (refusing != holders_.end()) why += fmt::format("; one {}", describe(*refusing->declined));
-  if (toll() > 0) why += "; some are filling up, and ask for work";
-  return why;
+  return why + toll_trouble();
+}
+
+std::string Publication::toll_trouble() const {
+  if (payer_.effort() > 0) {
+    return fmt::format("; some are filling up, and their toll of {} will take about {}",
+                       payer_.effort(), roughly(payer_.time_left()));
+  }
+  for (const Holder& one : holders_) {
+    const puzzle::Effort unpaid = one.toll > accepted_toll_ ? one.toll : one.unfair_toll;
+    if (unpaid > 0 && seating_.has(one.id))
+      return fmt::format("; one asks a toll of {}, which is not worth paying", unpaid);
+  }
+  return {};
 }
 
 }  // namespace lh

@@ -9,6 +9,7 @@
 #include "directory/lease.h"
 #include "directory/rings.h"
 #include "directory/toll.h"
+#include "directory/toll_queue.h"
 #include "directory/turnstile.h"
 
 namespace lh {
@@ -40,7 +41,6 @@ struct PublicationContext {
   Scheduler& scheduler;
   Random& random;
   RosterRings& rings;
-  Time& next_slice;
   Turnstile& repairs;
   UpkeepGate& gate;
   std::function<std::unique_ptr<Courier>()> courier;
@@ -54,7 +54,11 @@ struct PublicationContext {
 // It is acknowledged once a quorum of seats, all sure at our generation, held it at one moment.
 class Publication {
  public:
-  Publication(const PublicationContext& context, Bytes descriptor);
+  // The payer is that period's, and must outlive it.
+  Publication(const PublicationContext& context, TollPayer& payer, Bytes descriptor);
+  Publication(const Publication&) = delete;
+  Publication& operator=(const Publication&) = delete;
+  ~Publication() { payer_.rest(); }
 
   // Nothing until it is acknowledged.
   std::optional<SavedPublication> saved() const;
@@ -90,8 +94,6 @@ class Publication {
   bool under_way() const;
   // Empty while a quorum is known to hold it, and it is acknowledged.
   std::string trouble() const;
-  // The effort that it is working on, or 0.
-  puzzle::Effort toll() const { return payer_ && !payer_->solution() ? payer_->effort() : 0; }
 
  private:
   struct Holder {
@@ -116,7 +118,12 @@ class Publication {
     bool passed_over = false;
     Time rests_until{};
     std::optional<wire::Declined> declined;
+    // The effort of the solution in the last Put.
+    puzzle::Effort offered = 0;
+    // What its last answer asked. An unfair toll is a failure: it is more than any directory may
+    // ask, or was paid already.
     puzzle::Effort toll = 0;
+    puzzle::Effort unfair_toll = 0;
   };
 
   bool has_news_in(const RosterRings& rings) const;
@@ -137,8 +144,14 @@ class Publication {
   std::vector<Holder*> idle_holders(Haste haste);
   Duration audit_gap() const;
   void pay_tolls();
+  std::optional<puzzle::Effort> toll_for_quorum() const;
+  std::optional<puzzle::Solution> solution() const;
+  puzzle::Effort solved() const { return solution().value_or(puzzle::Solution{}).effort; }
+  std::string toll_trouble() const;
 
-  void ask(Holder& holder, const wire::DirectoryRequest& request, Haste haste = Haste::kLeisurely);
+  enum class Request : std::uint8_t { kPut, kAudit };
+  void ask(Holder& holder, Request request, Haste haste = Haste::kLeisurely);
+  Bytes encode_for(Holder& holder, Request request);
   void take(Holder& holder, Time asked, const std::optional<Bytes>& bytes);
   Holder& holder(const NodeId& id);
   bool counts(const Holder& holder) const;
@@ -147,10 +160,12 @@ class Publication {
   bool short_of_seats() const { return working_seats() < seating_.k; }
   std::size_t votes() const;
   bool has_quorum() const { return acknowledgement_ && votes() >= seating_.quorum(); }
-  wire::PutDescriptor put() const;
-  wire::AuditDescriptor audit_request() const { return {seating_.arc.ring, key_}; }
+  std::size_t votes_needed() const {
+    return acknowledgement_ ? seating_.quorum() : seating_.write_quorum();
+  }
 
   const PublicationContext& context_;
+  TollPayer& payer_;
   const Bytes descriptor_;
   const Digest digest_;
   wire::Precedence precedence_;
@@ -160,7 +175,8 @@ class Publication {
   std::vector<NodeId> down_;
   // Seats and spare holders.
   std::list<Holder> holders_;
-  std::unique_ptr<TollPayer> payer_;
+  // The highest toll that it has paid, or means to.
+  puzzle::Effort accepted_toll_ = 0;
   std::optional<Acknowledgement> acknowledgement_;
   const Time started_;
   bool landed_ = false;

@@ -27,7 +27,7 @@ constexpr Duration kTwinPause = 1s;
 Publisher::Publisher(PublisherPool& pool, Options options)
     : pool_(pool),
       options_(std::move(options)),
-      context_{pool.scheduler(), pool.random(),    pool.rings(), pool.next_slice(), pool.repairs(),
+      context_{pool.scheduler(), pool.random(),    pool.rings(), pool.repairs(),
                pool.gate(),      options_.courier, pool.settled, options_.online},
       subscription_(pool.roster().subscribe([this] { review(); })),
       report_(pool.scheduler()) {}
@@ -43,7 +43,7 @@ void Publisher::resume(const std::vector<SavedPublication>& saved, DescriptorCon
     const auto parsed = parse_descriptor(descriptor);
     if (!parsed || !context_.rings.view().in_season(parsed->certificate.period)) continue;
     const Period period = parsed->certificate.period;
-    Volume& volume = volumes_.try_emplace(period, context_.scheduler).first->second;
+    Volume& volume = volumes_.try_emplace(period, pool_).first->second;
     volume.revision = parsed->revision;
     volume.held = count_of(volume.revision);
     send(period, volume, descriptor);
@@ -138,7 +138,7 @@ void Publisher::review() {
   if (!contents_) return;
   const auto in_use = options_.period ? due : view.periods();
   for (const Period period : due) {
-    const auto [at, added] = volumes_.try_emplace(period, context_.scheduler);
+    const auto [at, added] = volumes_.try_emplace(period, pool_);
     if (added || at->second.moment)
       plan(period, at->second, std::ranges::count(in_use, period) > 0);
   }
@@ -216,7 +216,7 @@ void Publisher::begin(Period period, Volume& volume) {
 }
 
 void Publisher::send(Period period, Volume& volume, Bytes descriptor) {
-  volume.publication = std::make_unique<Publication>(context_, std::move(descriptor));
+  volume.publication = std::make_unique<Publication>(context_, volume.payer, std::move(descriptor));
   volume.publication->on_progress = [this, &volume] { take_progress(volume); };
   volume.publication->on_outbid = [this, period, &volume](const wire::Descriptor& rival) {
     meet(period, volume, rival);
@@ -314,7 +314,9 @@ std::vector<Acknowledgement> Publisher::acknowledgements() const {
 Publisher::Status Publisher::status() const {
   Status status{current_period()};
   for (const auto& [period, volume] : volumes_) {
-    if (volume.publication) status.toll = std::max(status.toll, volume.publication->toll());
+    if (volume.payer.effort() == 0 || (status.toll > 0 && period != status.period)) continue;
+    status.toll = volume.payer.effort();
+    status.toll_time = std::chrono::ceil<std::chrono::seconds>(volume.payer.time_left());
   }
   const auto found = status.period ? volumes_.find(*status.period) : volumes_.end();
   if (!contents_ || found == volumes_.end()) {

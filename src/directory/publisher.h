@@ -44,8 +44,10 @@ class Publisher {
     std::string trouble;
     // The only reason is that they have not had the time.
     bool under_way = false;
-    // The highest that it is working on, for any period.
+    // The effort that it is working on: for this period, or else for another.
     puzzle::Effort toll = 0;
+    // About how long that will take, with the host's other tolls that go first.
+    std::chrono::seconds toll_time{};
     bool operator==(const Status&) const = default;
   };
 
@@ -87,7 +89,7 @@ class Publisher {
  private:
   // One period's descriptor.
   struct Volume {
-    explicit Volume(Scheduler& scheduler) : wait(scheduler) {}
+    explicit Volume(PublisherPool& pool) : wait(pool.scheduler()), payer(pool.tolls()) {}
     // The highest that was sealed here or shown by a directory.
     Revision revision = 0;
     // The highest count that a directory is known to have held. The next is one above, so a rival's
@@ -109,6 +111,7 @@ class Publisher {
     // It waits for its moment, a key or the next bid; then for its turn; then it has a publication.
     Timer wait;
     std::unique_ptr<Turnstile::Turn> turn;
+    TollPayer payer;
     std::unique_ptr<Publication> publication;
     std::optional<Acknowledgement> acknowledged;
   };

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "directory/rings.h"
+#include "directory/toll_queue.h"
 #include "directory/turnstile.h"
 
 namespace lh {
@@ -10,14 +11,15 @@ namespace lh {
 class PublisherPool {
  public:
   PublisherPool(Scheduler& scheduler, Random& random, RosterRings& rings, UpkeepGate& gate,
-                std::size_t fewest_at_once = 4)
+                TollQueue::Threads solvers, std::size_t fewest_at_once = 4)
       : scheduler_(scheduler),
         random_(random),
         rings_(rings),
         roster_(rings.view()),
         gate_(gate),
         first_tries_(scheduler, {fewest_at_once, kMostFirstTries}, gate),
-        repairs_(scheduler, {2 * fewest_at_once, kMostRepairs}, gate) {}
+        repairs_(scheduler, {2 * fewest_at_once, kMostRepairs}, gate),
+        tolls_(scheduler, std::move(solvers)) {}
 
   // If it gives a roster, repairs wait until that one shows the change: see SettledRoster.
   std::function<const Roster*()> settled = [] { return nullptr; };
@@ -35,8 +37,7 @@ class PublisherPool {
   UpkeepGate& gate() const { return gate_; }
   // How many descriptors have set out.
   std::uint64_t begun() const { return first_tries_.begun(); }
-  // For TollPayer.
-  Time& next_slice() { return next_slice_; }
+  TollQueue& tolls() { return tolls_; }
 
  private:
   static constexpr std::size_t kMostFirstTries = 512;
@@ -49,7 +50,7 @@ class PublisherPool {
   UpkeepGate& gate_;
   Turnstile first_tries_;
   Turnstile repairs_;
-  Time next_slice_;
+  TollQueue tolls_;
 };
 
 }  // namespace lh

@@ -1,13 +1,14 @@
 #include "directory/toll.h"
 
+#include <algorithm>
+
 #include "directory/descriptor.h"
 #include "roster/parameters.h"
 
 namespace lh {
 namespace {
 
-constexpr std::size_t kTriesInSlice = 16;
-constexpr Duration kSliceInterval = 4ms;
+constexpr puzzle::Effort kSmallToll = 10;
 constexpr std::uint64_t kLargeSurcharge = 3;
 
 // More than `parts` 64ths of the store are in use.
@@ -44,23 +45,19 @@ Digest toll_challenge(const Digest& ring_seed, const BlindedKey& key) {
   return hash("directory toll", {ring_seed.bytes, key.bytes});
 }
 
-TollPayer::TollPayer(Scheduler& scheduler, Time& next_slice, const Digest& challenge,
-                     puzzle::Effort effort)
-    : scheduler_(scheduler),
-      next_slice_(next_slice),
-      effort_(effort),
-      solver_(challenge, effort),
-      timer_(scheduler) {
-  book_slice();
+puzzle::Effort fair_toll(std::vector<puzzle::Effort> asked) {
+  std::ranges::sort(asked, std::greater());
+  for (std::size_t i = 0; i < asked.size(); ++i) {
+    const bool seconded = i > 0 || (asked.size() > 1 && asked[1] == asked[0]);
+    if (asked[i] <= (seconded ? kLegacyToll : kSmallToll)) return asked[i];
+  }
+  return 0;
 }
 
-void TollPayer::book_slice() {
-  next_slice_ = std::max(next_slice_, scheduler_.now()) + kSliceInterval;
-  timer_.start_at(next_slice_, [this] {
-    solution_ = solver_.run(kTriesInSlice);
-    if (!solution_) return book_slice();
-    on_solved();
-  });
+std::optional<puzzle::Effort> least_toll(std::vector<puzzle::Effort> asked, std::size_t needed) {
+  if (needed > asked.size()) return std::nullopt;
+  std::ranges::sort(asked);
+  return needed == 0 ? 0 : asked[needed - 1];
 }
 
 }  // namespace lh

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "base/scheduler.h"
 #include "crypto/puzzle.h"
 #include "roster/view.h"
 #include "wire/directory.h"
@@ -19,25 +18,10 @@ puzzle::Effort highest_toll(TollStage stage);
 // Work buys the place of one key, at every seat, and cannot be done before the ring is known.
 Digest toll_challenge(const Digest& ring_seed, const BlindedKey& key);
 
-// Does that work on the loop, 2 ms at a time. All the payers that share `next_slice` take turns,
-// and together leave the loop at least half of its time.
-class TollPayer {
- public:
-  TollPayer(Scheduler& scheduler, Time& next_slice, const Digest& challenge, puzzle::Effort effort);
-
-  puzzle::Effort effort() const { return effort_; }
-  const std::optional<puzzle::Solution>& solution() const { return solution_; }
-  Callback<> on_solved;
-
- private:
-  void book_slice();
-
-  Scheduler& scheduler_;
-  Time& next_slice_;
-  const puzzle::Effort effort_;
-  puzzle::Solver solver_;
-  std::optional<puzzle::Solution> solution_;
-  Timer timer_;
-};
+// The most that a host pays when no quorum depends on it: what two directories ask, up to
+// kLegacyToll, or what one does, up to a tenth of a second's work. So one cannot wear a host out.
+puzzle::Effort fair_toll(std::vector<puzzle::Effort> asked);
+// The least that wins `needed` of the seats that ask those tolls. Nothing if they are too few.
+std::optional<puzzle::Effort> least_toll(std::vector<puzzle::Effort> asked, std::size_t needed);
 
 }  // namespace lh

@@ -18,9 +18,10 @@ namespace lh {
 // Paces the joins and upkeep of a host's services of one colour, by what that colour's guard alone
 // shows.
 struct Upkeep {
-  Upkeep(Origin& origin, RosterRings& rings, Colour colour)
+  Upkeep(Origin& origin, RosterRings& rings, Colour colour, std::size_t threads)
       : gate(origin.loop(), [&origin, colour] { return origin.strained(colour); }),
-        publishers(origin.loop(), origin.random(), rings, gate),
+        publishers(origin.loop(), origin.random(), rings, gate,
+                   toll_threads(origin.loop(), std::max<std::size_t>((threads + 1) / 2, 1))),
         pace(origin.loop(), gate),
         admission(origin.loop()),
         watch(origin.loop(), gate) {

@@ -102,7 +102,10 @@ Json Service::health() {
         in_hex(other->entry.id));
   }
   const Publisher::Status published = publisher_.status();
-  if (published.toll > 0) health["toll"] = published.toll;
+  if (published.toll > 0) {
+    health["toll"] = published.toll;
+    health["toll_seconds"] = published.toll_time.count();
+  }
   const bool waiting_its_turn = (is_replaced() || !membership_.self().priority.preferred) &&
                                 standing_by() && settled() && !cut_off_;
   if (!waiting_its_turn && (why || !(published.trouble.empty() || published.under_way))) {

@@ -9,7 +9,7 @@ a random amount of work, divided by the machine's speed: 23 to 43 s in four ordi
 **Wrong guess.** That a large toll was never paid, since one directory alone cannot demand it. A trace of the stores showed them filling steadily.
 
 **Fix.** The directories have room for three, so the highest toll is 1,024 tries. The assertions and the 120 s are the same. Twelve sanitized runs,
-three at a time on four cores, took 7 to 27 s for the whole test. `Publisher.PaysOneSeatsLargeTollOnlyIfItCannotDoWithoutThatSeat` pays the large tolls, on a stepped clock.
+three at a time on four cores, took 7 to 27 s for the whole test. `Paying.OneSeatsLargeTollIsPaidOnlyIfAQuorumNeedsThatSeat` pays the large tolls, on a stepped clock.
 
 **Cost.** None.
 
@@ -21,4 +21,6 @@ The steeper toll made a store for three cost at least 8,192 tries for each place
 
 The first host now publishes to roomy directories, which then restart with room for one. So no toll is owed, and those that hold its descriptor are full at once. The assertions, the 40 services and the 120 s are the same. Twenty sanitized runs under load passed. Tolls are still paid in `publisher_test.cpp` and `directory_test.cpp`, but no longer by a real process in any test.
 
-**Open, and not traced.** In the failed run the host solved six tolls in 100 s, and those services then stayed unpublished with no reason given. Slices of work are booked 4 ms apart on the host's own loop, however long they take. So our guess is that on a machine several times too slow they leave no time to publish.
+**The stall.** In the failed run the host solved six tolls in 100 s, and those services then stayed unpublished with no reason given. Slices of work are booked 4 ms apart on the host's own loop, however long they take. So our guess is that on a machine several times too slow they leave no time to publish.
+
+The guess was [half right](tolls-take-the-loop.md). With that fixed, the test has stores for three again, and real processes pay to fill them.

@@ -14,4 +14,4 @@ takes 3 to 4 s.
 
 **Cost.** While k−1 of its seats fail, a hostile seat can make a host do effort 16 for each descriptor.
 
-**Test.** `Publisher.PaysOneSeatsLargeToll*`.
+**Test.** `Paying.OneSeatsLargeToll*`.

@@ -109,21 +109,22 @@ def test_a_host_with_an_old_state_folder_outbids_its_later_self(lab, network, cl
 
 def test_a_full_directory_refuses_in_words_and_evicts_nothing(lab):
     network = lab.network(relays=12)
-    site = lab.site(PAGE)
-    early = lab.host(network, {80: site})
-    address = early.address
-    eventually(lambda: "error" not in early.ask("publish"))
-    early.kill()
     relays = network.relays()
     network.stop(*relays)
     for relay in relays:
         place = ["--network", network.file, "--listen", relay.listen]
         folder = lab.folder("relay")
         shutil.move(relay.state, folder / "state")
-        # Room for one, which is free. The tolls to fill more take minutes on a slow machine.
-        lab.daemon("relay", *place, "--storage", "1KiB", folder=folder)
+        # Room for three. The tolls to fill a larger store take minutes on a slow machine.
+        lab.daemon("relay", *place, "--storage", "3KiB", folder=folder)
+    site = lab.site(PAGE)
+    early = lab.host(network, {80: site})
+    address = early.address
+    eventually(lambda: "error" not in early.ask("publish"))
+    early.kill()
 
     crowd = lab.host_many(network, {f"s{i}": {80: site} for i in range(40)})
     eventually(lambda: any("is full" in str(each) for each in crowd.status().get("services", [])))
     assert not crowd.status()["healthy"]
+    assert "ask tolls of up to" in crowd.log.read_text()
     assert "revision" in lab.client(network).ask("fetch", address)

@@ -10,33 +10,6 @@ namespace {
 using Kind = World::Kind;
 using testing::HasSubstr;
 
-// Answers for the first seats with those tolls, until it is offered work.
-class TollGate final : public Courier {
- public:
-  TollGate(Scene& scene, const std::vector<puzzle::Effort>& tolls, bool& paid)
-      : scene_(scene), paid_(paid), usual_(scene.courier(scene.service)) {
-    for (const puzzle::Effort toll : tolls)
-      tolls_.emplace(scene.id(scene.seats()[tolls_.size()]), toll);
-  }
-
-  void ask(const NodeId& directory, Bytes request, Answered done) override {
-    const auto decoded = wire::decode<wire::DirectoryRequest>(request).value();
-    const auto* put = std::get_if<wire::PutDescriptor>(&decoded);
-    paid_ |= put != nullptr && put->work;
-    if (!tolls_.contains(directory) || paid_)
-      return usual_->ask(directory, request, std::move(done));
-    const wire::DirectoryReply reply = wire::Toll{tolls_.at(directory)};
-    scene_.after(20ms, lifetime_.guard([=] { done(wire::encode(reply)); }));
-  }
-
- private:
-  Scene& scene_;
-  std::map<NodeId, puzzle::Effort> tolls_;
-  bool& paid_;
-  std::unique_ptr<Courier> usual_;
-  Lifetime lifetime_;
-};
-
 std::optional<Acknowledgement> publish_now(Scene& scene) {
   std::optional<std::optional<Acknowledgement>> result;
   scene.publisher()->publish_now([&](const auto& acknowledgement) { result = acknowledgement; });
@@ -397,7 +370,8 @@ TEST(Publisher, ARivalIsFoundAfterAnAbsenceThoughTheGateIsShut) {
 // Services on one host, which lets two descriptors out at once.
 struct Host {
   Host(Scene& scene, int services)
-      : pool(scene.scheduler, scene.random, scene.rings(scene.service), scene.gate, 2) {
+      : pool(scene.scheduler, scene.random, scene.rings(scene.service), scene.gate, scene.solvers,
+             2) {
     for (int i = 0; i < services; ++i) {
       const IdentityKey key(scene.random.draw<Secret>());
       publishers
@@ -508,47 +482,6 @@ TEST(Publisher, IsInTimeForRolloversAfterBeingOffWithTheAuthoritiesDown) {
       scene.run(2s);
     }
   }
-}
-
-TEST(Publisher, PaysOneSeatsLargeTollOnlyIfItCannotDoWithoutThatSeat) {
-  for (const bool needed : {false, true}) {
-    Scene scene({.only_service_arcs = true});
-    const auto seats = scene.seats();
-    if (needed) {
-      scene.kill(seats[1]);
-      scene.kill(seats[2]);
-    }
-    bool paid = false;
-    const auto courier = [&] {
-      return std::make_unique<TollGate>(scene, std::vector<puzzle::Effort>{11}, paid);
-    };
-    PublisherPool pool(scene.scheduler, scene.random, scene.rings(scene.service), scene.gate);
-    Publisher publisher(pool, {scene.identity.public_key(),
-                               [&](Period period) { return scene.delegation(period); }, courier});
-    publisher.set_contents({});
-    scene.run_signed(20s);
-    EXPECT_EQ(count_of(publisher.status().revision), 1U);
-    EXPECT_EQ(paid, needed);
-  }
-}
-
-TEST(Publisher, WorksOnTheLowestOfTheLargestTollsThatMakesAQuorumAndSaysSo) {
-  const auto worked_on = [](TollStage stage, const std::vector<puzzle::Effort>& tolls) {
-    Scene scene({.steady = stage, .only_service_arcs = true});
-    bool paid = false;
-    const auto courier = [&] { return std::make_unique<TollGate>(scene, tolls, paid); };
-    PublisherPool pool(scene.scheduler, scene.random, scene.rings(scene.service), scene.gate);
-    Publisher publisher(pool, {scene.identity.public_key(),
-                               [&](Period period) { return scene.delegation(period); }, courier});
-    publisher.set_contents({});
-    while (publisher.status().toll == 0 && publisher.status().under_way) scene.run(1ms);
-    return publisher.status().toll;
-  };
-  EXPECT_EQ(worked_on(TollStage::kSteadyRequired, {}), 0);
-  EXPECT_EQ(worked_on(TollStage::kSteadyRequired, {22, 22}), 0);
-  EXPECT_EQ(worked_on(TollStage::kSteadyRequired, {22, 22, 18}), 18);
-  EXPECT_EQ(worked_on(TollStage::kSteadyRequired, {22, 22, 22}), 22);
-  EXPECT_EQ(worked_on(TollStage::kSteadyStarted, {18, 18, 18}), 0);
 }
 
 }  // namespace

@@ -124,7 +124,8 @@ class LateCourier final : public Courier {
 
 TEST(SlowStems, CostAPublicationNoConfirmations) {
   Scene scene;
-  PublisherPool pool(scene.scheduler, scene.random, scene.rings(scene.service), scene.gate);
+  PublisherPool pool(scene.scheduler, scene.random, scene.rings(scene.service), scene.gate,
+                     scene.solvers);
   Publisher publisher(
       pool, {scene.identity.public_key(), [&](Period period) { return scene.delegation(period); },
              [&] { return std::make_unique<LateCourier>(scene, 3s); }});

@@ -51,7 +51,7 @@ World::World(const Options& options)
   for (Node node = service; node <= client; ++node) start_view(node, 0);
   for (const Node host : {service, other_host}) {
     hosts_[host - service].pool =
-        std::make_unique<PublisherPool>(scheduler, random, rings(host), gate);
+        std::make_unique<PublisherPool>(scheduler, random, rings(host), gate, solvers);
   }
   tick(1);
   run(100ms);
@@ -206,7 +206,8 @@ void World::publish(Node host) {
 void World::reboot_host(std::size_t roster) {
   hosts_[0].pool.reset();
   start_view(service, roster);
-  hosts_[0].pool = std::make_unique<PublisherPool>(scheduler, random, rings(service), gate);
+  hosts_[0].pool =
+      std::make_unique<PublisherPool>(scheduler, random, rings(service), gate, solvers);
 }
 
 void World::kill_host(Node host) {

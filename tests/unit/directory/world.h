@@ -195,6 +195,17 @@ class World {
   Random random;
   bool strained = false;
   UpkeepGate gate{scheduler, [this] { return strained; }};
+  // One thread, on which every slice of a toll takes this long.
+  Duration slice_time = 30ms;
+  std::size_t slices = 0;
+  const TollQueue::Threads solvers{1, [this](Task work, Task done) {
+                                     after(slice_time,
+                                           [this, work = std::move(work), done = std::move(done)] {
+                                             ++slices;
+                                             work();
+                                             done();
+                                           });
+                                   }};
   const Options options;
   const Node service;
   const Node other_host;
