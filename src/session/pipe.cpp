@@ -8,7 +8,8 @@ constexpr std::size_t kMostUnsent = 256 << 10;
 
 class SocketPipe final : public Pipe {
  public:
-  explicit SocketPipe(std::unique_ptr<Socket> socket) : socket_(std::move(socket)) {
+  SocketPipe(std::unique_ptr<Socket> socket, bool user_is_seen)
+      : socket_(std::move(socket)), user_is_seen_(user_is_seen) {
     socket_->reset_on_close(true);
     socket_->limit_unsent(kMostUnsent);
     socket_->reset_if_peer_vanishes();
@@ -25,6 +26,9 @@ class SocketPipe final : public Pipe {
   ReadState reading() override { return socket_->reading(); }
   void ask(std::uint64_t /*offset*/) override { socket_->follow_reader(); }
   Unread left_unread() override { return socket_->left_unread(); }
+  bool is_abandoned() const override {
+    return socket_->was_reset() || (user_is_seen_ && socket_->user() == kGoneUser);
+  }
 
   void when_reset(Task task) override {
     socket_->when_broken([this, task = std::move(task)] {
@@ -34,12 +38,13 @@ class SocketPipe final : public Pipe {
 
  private:
   std::unique_ptr<Socket> socket_;
+  const bool user_is_seen_;
 };
 
 }  // namespace
 
-std::unique_ptr<Pipe> pipe_of(std::unique_ptr<Socket> socket) {
-  return std::make_unique<SocketPipe>(std::move(socket));
+std::unique_ptr<Pipe> pipe_of(std::unique_ptr<Socket> socket, bool user_is_seen) {
+  return std::make_unique<SocketPipe>(std::move(socket), user_is_seen);
 }
 
 }  // namespace lh

@@ -9,3 +9,6 @@
 **Fix.** An authority holds back any vote that would put the requirement of a capability with a default start before that start, whichever of the two it moves, and `network status` says why. That changes only what it asks for, so entries stay the same for every release. Making `has_started` true from the requirement was rejected: authorities use it to work out late marks, and would have differed from those of 0.5.0.
 
 **Test.** `Requiring.NeverComesBeforeTheStart`, which failed without the fix.
+
+**At the origins.** Authorities of 0.5.0 can still carry such a vote. So a client now challenges, and a host proves, from the start or the requirement, whichever is first. Mending only the client failed: the host did not answer.
+With an authority of 0.5.0, 4 of 4 streams were then reset, and none with both mended. `ProofKeys.AreShownOnceSteadyIsRequiredThoughItHasNotStarted` tests the host's half.

@@ -2,6 +2,7 @@
 
 import resource
 import socket
+import struct
 import subprocess
 import threading
 import time
@@ -141,6 +142,49 @@ def test_a_server_that_answers_and_never_closes_does_not_fill_the_client(
             except (OSError, HTTPException) as error:
                 got = error
             assert got == b"hi"
+
+
+@pytest.mark.parametrize("ending", ["close", "reset"])
+def test_abandoned_uploads_do_not_fill_the_client_and_still_arrive(lab, network, ending):
+    reads, arrived = threading.Event(), []
+    lab.callback(reads.set)
+
+    def stalled(stream):
+        reads.wait()
+        size = 0
+        try:
+            while more := stream.recv(1 << 16):
+                size += len(more)
+            arrived.append(("close", size))
+        except ConnectionResetError:
+            arrived.append(("reset", size))
+
+    address = lab.host(network, {80: lab.backend(stalled)}).address
+    # Room for 28 streams.
+    client = lab.client(network, prefix=["prlimit", "--nofile=64"])
+
+    def connect():
+        with suppress(SocksError, ConnectionError):
+            return client.connect(address)
+
+    def upload(_):
+        sent = 0
+        with eventually(connect) as stream, suppress(TimeoutError):
+            if ending == "reset":
+                stream.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+            stream.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 16)
+            stream.settimeout(0.3)
+            while True:
+                sent += stream.send(bytes(1 << 16))
+        return sent
+
+    with ThreadPoolExecutor(4) as pool:
+        sent = sorted(pool.map(upload, range(40)))
+    reads.set()
+    eventually(lambda: len(arrived) == len(sent))
+    assert {how for how, _ in arrived} == {ending}
+    # A reset discards what the application's own kernel still had.
+    assert ending == "reset" or sorted(size for _, size in arrived) == sent
 
 
 def test_a_client_out_of_files_says_so_and_answers_status(lab, network):

@@ -238,6 +238,16 @@ TEST_F(KeyWatchTest, AHostThatIsFirstChallengedAfterTheExpiryHasTimeToAnswer) {
   EXPECT_TRUE(watch.confirmed());
 }
 
+// A known issue: the promise is expected to fail.
+TEST_F(KeyWatchTest, AFirstChallengeAfterTheExpiryCanEndASessionInAnOutage) {
+  proves = 20;
+  answers_after = 30s;
+  oldest = present = Period{2};
+  publish(present, 20, kOther);
+  run(10min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(watch.superseded()), "superseded");
+}
+
 TEST_F(KeyWatchTest, OneThatWasChallengedLongBeforeHasNone) {
   present = Period{2};
   publish(present, 20, kOther);

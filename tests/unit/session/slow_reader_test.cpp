@@ -219,6 +219,76 @@ TEST(HeldReset, ThoseThatPileUpSendTheClientToAnotherSessionBeforeThisOneIsFull)
   for (const Talk& talk : world.talks) EXPECT_EQ(talk.backend.received, 10U);
 }
 
+// An upload has stalled far past its window, and the client is short of files.
+struct StalledUpload : testing::Test {
+  static constexpr std::size_t kSize = 3'000'000;
+
+  Talk& stall() {
+    Talk& talk = world.open(true);
+    talk.backend.read_only(0);
+    talk.visitor.write(kSize);
+    world.clock.advance(2s);
+    return talk;
+  }
+  void sweep() {
+    world.clock.advance(1s);
+    world.client->spool_abandoned();
+    world.clock.advance(1h);
+  }
+  void drain() {
+    for (Talk& talk : world.talks) talk.backend.read_only(kEndless);
+    world.clock.advance(1min);
+    EXPECT_EQ(budget.held(), 0U);
+    EXPECT_THAT(world.faults, testing::IsEmpty());
+  }
+  // That is how it looks to an application when its pipe is destroyed.
+  static bool has_lost_its_file(const Talk& talk) { return talk.visitor.saw_reset; }
+
+  SessionBudget budget{8 * kMiB};
+  World world{{}, 1, 512 * kMiB, &budget};
+};
+
+TEST_F(StalledUpload, GivesUpItsFileAfterAResetAndStillArrives) {
+  Talk& talk = stall();
+  talk.visitor.crash();
+  sweep();
+  EXPECT_TRUE(has_lost_its_file(talk));
+  drain();
+  EXPECT_EQ(talk.backend.received, kSize);
+  EXPECT_TRUE(talk.backend.saw_reset && !talk.backend.saw_end);
+}
+
+TEST_F(StalledUpload, GivesUpItsFileAfterACloseAndStillEndsCleanly) {
+  Talk& talk = stall();
+  talk.visitor.leave();
+  sweep();
+  EXPECT_TRUE(has_lost_its_file(talk));
+  talk.backend.close_writing();
+  drain();
+  EXPECT_EQ(talk.backend.received, kSize);
+  EXPECT_TRUE(talk.backend.finished);
+  EXPECT_EQ(world.client->streams(), 0U);
+}
+
+TEST_F(StalledUpload, KeepsItWhileItsApplicationAwaitsAnAnswer) {
+  Talk& talk = stall();
+  talk.visitor.close_writing();
+  sweep();
+  EXPECT_EQ(budget.held(), 0U);
+  talk.backend.write(10);
+  drain();
+  EXPECT_EQ(talk.visitor.received, 10U);
+}
+
+TEST_F(StalledUpload, ThenGivesWayToTheBudget) {
+  for (int i = 0; i < 8; ++i) stall().visitor.leave();
+  sweep();
+  EXPECT_LE(budget.held(), 8 * kMiB);
+  drain();
+  EXPECT_TRUE(world.talks.front().backend.saw_reset && !world.talks.front().backend.saw_end);
+  EXPECT_TRUE(world.talks.back().backend.saw_end);
+}
+
 TEST(HeldReset, DoesNotKeepAFlushWaiting) {
   for (const std::size_t size : {300'000, 2'000'000}) {
     World world;
