@@ -94,12 +94,27 @@ void Lookup::cover(Period period) {
   if (context_.request.purpose == Purpose::kFetch) {
     add(last, false);
     // Directories get each entry at once, so they know of a rollover before a new client does.
-    if (search->period_over(1) && view.now() + kLongestLag >= calendar.end(period)) {
-      add(rings.ring_for(next(period)), false);
-    }
+    const bool has_just_ended =
+        search->period_over(1) && view.now() + kLongestLag >= calendar.end(period);
+    if (has_just_ended || is_outlived(*search)) add(rings.ring_for(next(period)), false);
   } else if (absent || search->desperate()) {
     add(last, !absent || last.derived);
   }
+}
+
+// This node's time may lag by any amount, and k directories say that the period is over.
+bool Lookup::is_outlived(const Search& search) const {
+  return !rings_.view().time_confirmed() && search.period_over(rings_.k());
+}
+
+// Nothing is acknowledged on a derived ring, so its silence says nothing of the announced one.
+bool Lookup::misses_period_after(const Search& search) const {
+  const auto is_later = [&](const Part& part) {
+    return !part.extra && !part.search->ring().derived &&
+           part.search->ring().period > search.ring().period;
+  };
+  return context_.request.purpose == Purpose::kFetch && is_outlived(search) &&
+         std::ranges::none_of(parts_, is_later);
 }
 
 // With no new entries, a node that was switched off has only its wall clock to say for how long.
@@ -186,7 +201,8 @@ std::optional<LookupResult> Lookup::result() const {
     if (!result) return std::nullopt;
     if (result->outcome == Outcome::kFound) {
       LookupResult found = *result;
-      found.later_unknown = failure && failure->outcome != Outcome::kNotFound;
+      found.later_unknown =
+          (failure && failure->outcome != Outcome::kNotFound) || misses_period_after(*search);
       return found;
     }
     if (!failure ||

@@ -37,6 +37,8 @@ class Lookup {
   void retire();
   // Searches wherever the descriptor may be, if that period is the present one.
   void cover(Period period);
+  bool is_outlived(const Search& search) const;
+  bool misses_period_after(const Search& search) const;
   void heed_directories();
   void step();
   std::optional<Time> seconded(const Fetched& hint) const;

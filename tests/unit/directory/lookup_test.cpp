@@ -373,6 +373,42 @@ TEST(Lookup, ANewClientFetchesTheNewPeriodThoughItsTimeLags) {
   }
 }
 
+// The authorities stop before a rollover. After it, a client starts with a slow clock.
+TEST(Lookup, AFetchWithASlowClockGetsThePresentPeriodOrSaysThatItCannot) {
+  for (const bool has_ring : {true, false}) {
+    Scene scene({.relays = 40, .period = 600s, .into_period = 250s});
+    scene.published();
+    const Period coming = next(scene.period());
+    const std::size_t before_ring = scene.newest();
+    scene.run_signed(50s);
+    scene.announce(coming);
+    scene.run_signed(scene.calendar().start(coming) - scene.scheduler.wall() - 100s);
+    scene.authorities_work = scene.refreshes = false;
+    scene.run(110s);
+    ASSERT_GT(scene.acknowledged(coming), 0U);
+    scene.restart_client(has_ring ? scene.newest() : before_ring, -1h);
+    const auto& seen = scene.fetch();
+    ASSERT_EQ(scene.outcome(seen), Outcome::kFound);
+    EXPECT_EQ(seen.result->found.period, has_ring ? coming : previous(coming));
+    EXPECT_EQ(seen.result->later_unknown, !has_ring);
+  }
+}
+
+TEST(Lookup, FewerThanKDirectoriesCannotMoveOnAFetchWhoseTimeIsUnconfirmed) {
+  Scene scene({.relays = 40, .period = 600s, .into_period = 500s});
+  scene.published();
+  scene.restart_client(scene.newest(), -1h);
+  const auto seats = scene.seats();
+  scene.tamper = [&](World::Node relay, wire::DirectoryReply& reply) {
+    auto* shown = std::get_if<wire::Shown>(&reply);
+    if (shown != nullptr) shown->standing.period_over = relay == seats[0] || relay == seats[1];
+  };
+  const auto& seen = scene.fetch();
+  ASSERT_EQ(scene.outcome(seen), Outcome::kFound);
+  EXPECT_EQ(seen.result->found.period, scene.period());
+  EXPECT_FALSE(seen.result->later_unknown);
+}
+
 TEST(Lookup, ADirectoryCannotMoveAFetchOnByMoreThanAClientMayLag) {
   Scene scene({.relays = 40, .period = 600s, .into_period = 500s});
   scene.published();

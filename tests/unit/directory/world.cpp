@@ -66,10 +66,10 @@ std::list<Timer>::iterator World::plan(Duration delay, Task task) {
   return timer;
 }
 
-void World::start_view(Node node, std::size_t roster) {
+void World::start_view(Node node, std::size_t roster, std::chrono::seconds skew) {
   Machine& machine = nodes_[node];
   machine.known = roster;
-  machine.view = std::make_unique<RosterView>(scheduler, network_, Path(), chain_);
+  machine.view = std::make_unique<RosterView>(scheduler, network_, Path(), chain_, skew);
   machine.view->assume(rosters_[roster]);
   machine.rings = std::make_unique<RosterRings>(*machine.view, [this, node] {
     if (refreshes) after(100ms, [this, node] { teach(node, newest()); });

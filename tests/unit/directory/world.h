@@ -149,7 +149,9 @@ class World {
     std::unique_ptr<Lookup> lookup;
   };
   // Its network time is then that roster's. No lookup may be under way.
-  void restart_client(std::size_t roster) { start_view(client, roster); }
+  void restart_client(std::size_t roster, std::chrono::seconds skew = 0s) {
+    start_view(client, roster, skew);
+  }
   const Seen& look_up(LookupRequest request);
   const Seen& fetch() { return look_up({identity.public_key(), Lookup::Purpose::kFetch}); }
   const Seen& visit() { return look_up({identity.public_key()}); }
@@ -250,7 +252,7 @@ class World {
 
   std::list<Timer>::iterator plan(Duration delay, Task task);
   Arc arc_on(const Ring& ring) const;
-  void start_view(Node node, std::size_t roster);
+  void start_view(Node node, std::size_t roster, std::chrono::seconds skew = 0s);
   void start_relay(Node process, std::size_t roster);
 
   bool sign(const std::vector<wire::Change>& changes);
