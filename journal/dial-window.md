@@ -18,7 +18,7 @@ Any more get a cookie and are forgotten. Both kinds look connected to the host, 
 | A distant window grows by one for each 16 successes in a row while a dial waits | A small backlog that does not keep up then fills at the narrowest window that can fill it, which at 1 loses nobody |
 | It stops at 5, or at the port's `max-dials` | The smallest usual backlog, which the far kernel can remember |
 | Dials are spread over the round trip | See below |
-| A lost dial shuts it to 1, for 4 s of successes | The callers that overflowed must find room when they are asked again |
+| A lost dial shuts it to 1, for 4 s ([at first, 4 s of successes](bugs/backend/first-dial-lost.md)) | The callers that overflowed must find room when they are asked again |
 | A session that closes gives up the dials that wait, if their visitors have not been confirmed | The client takes them to the successor, as it does a new stream |
 
 ## What was tried

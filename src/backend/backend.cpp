@@ -180,7 +180,7 @@ void BackendDial::join_queue() {
 }
 
 void BackendDial::review() {
-  const Time end = backend_->last_taken_ + kLongestDeafness;
+  const Time end = backend_->window_->last_taken() + kLongestDeafness;
   if (backend_->loop_.now() >= end) return on_failed(true);
   limit_.start_at(end, [this] { review(); });
 }
@@ -201,7 +201,6 @@ void BackendDial::call_built_in() {
   ++tries_;
   auto pipe = backend_->built_in_(caller_.alias, caller_.client);
   if (!pipe) return wait();
-  backend_->last_taken_ = backend_->loop_.now();
   hand_over(std::move(pipe), {});
 }
 
@@ -220,14 +219,14 @@ void BackendDial::connected(std::error_code error) {
   }
   backend_->learn(error);
   if (error) return on_failed(!means_down(error));
-  backend_->last_taken_ = backend_->loop_.now();
   const bool is_distant = backend_->is_distant();
   const Duration measured = is_distant ? socket_->progress().round_trip : Duration();
-  backend_->patience_.note(backend_->last_taken_ - dialled_, measured, is_distant);
+  backend_->patience_.note(backend_->loop_.now() - dialled_, measured, is_distant);
   hand_over(pipe_of(std::move(socket_)), measured);
 }
 
 void BackendDial::hand_over(std::unique_ptr<Pipe> pipe, Duration round_trip) {
+  backend_->window_->note_taken(backend_->loop_.now());
   if (turn_) turn_->note_success(round_trip);
   pipe->hold(std::move(file_));
   on_connected(std::move(pipe));
@@ -241,7 +240,7 @@ void BackendDial::time_out() {
 
 void BackendDial::wait() {
   socket_.reset();
-  backend_->window_->note_loss();
+  backend_->window_->note_loss(backend_->loop_.now());
   turn_ ? turn_->requeue() : join_queue();
 }
 

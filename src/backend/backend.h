@@ -72,7 +72,6 @@ class Backend {
   // Each visit gets a look of its own, until they come faster than this.
   Allowance<> looks_{10ms, 20};
   std::shared_ptr<DialWindow> window_ = std::make_shared<DialWindow>();
-  Time last_taken_;
   DialPatience patience_;
   std::unique_ptr<Socket> probe_;
   Timer next_probe_;

@@ -7,7 +7,7 @@ namespace {
 constexpr std::size_t kSmallBacklog = 5;
 constexpr std::size_t kWidestLocal = 64;
 // Callers that overflowed a backlog try again after 1 s and 3 s, and must then find room.
-constexpr Duration kRunAfterLoss = 4s;
+constexpr Duration kShutAfterLoss = 4s;
 constexpr Duration kLongQueue = 2s;
 
 std::size_t widest(const DialWindow::Terms& terms) {
@@ -54,7 +54,8 @@ void DialWindow::Turn::note_success(Duration round_trip) {
   window_->round_trip_ = round_trip;
   std::size_t& owed = window_->owed_;
   owed = terms_.is_distant ? owed - 1 : 0;
-  if (window_->queue_.size() == window_->granted_) owed = std::max(owed, kRunForStep);
+  const bool is_shut = terms_.is_distant && loop_.now() < window_->shut_until_;
+  if (is_shut || window_->queue_.size() == window_->granted_) owed = kRunForStep;
   if (owed > 0) return;
   owed = kRunForStep;
   if (window_->width_ < widest(terms_)) ++window_->width_;
@@ -67,10 +68,21 @@ void DialWindow::Turn::requeue() {
   window_->grant();
 }
 
-void DialWindow::note_loss() {
+void DialWindow::note_loss(Time now) {
   const std::scoped_lock lock(mutex_);
   width_ = 1;
-  owed_ = kRunForStep + (kRunAfterLoss / (round_trip_ + 1ms));
+  owed_ = kRunForStep;
+  shut_until_ = now + kShutAfterLoss;
+}
+
+void DialWindow::note_taken(Time now) {
+  const std::scoped_lock lock(mutex_);
+  last_taken_ = std::max(last_taken_, now);
+}
+
+Time DialWindow::last_taken() const {
+  const std::scoped_lock lock(mutex_);
+  return last_taken_;
 }
 
 std::shared_ptr<void> DialWindow::hold(const std::shared_ptr<DialWindow>& window) {

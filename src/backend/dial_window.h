@@ -55,7 +55,10 @@ class DialWindow {
     bool granted_ = false;
   };
 
-  void note_loss();
+  void note_loss(Time now);
+  // The backend has taken a connection, with or without a turn.
+  void note_taken(Time now);
+  Time last_taken() const;
   // No turn comes while that is kept.
   static std::shared_ptr<void> hold(const std::shared_ptr<DialWindow>& window);
   // Whether no dial waits, as far as is known.
@@ -78,6 +81,9 @@ class DialWindow {
   std::size_t holds_ = 0;
   // How many more must succeed before a distant backend's window grows.
   std::size_t owed_ = kRunForStep;
+  // Successes count only from then on.
+  Time shut_until_;
+  Time last_taken_;
   Duration round_trip_{};
   Time last_dial_;
 };

@@ -49,7 +49,7 @@ class DialWindowTest : public testing::Test {
   void drop() {
     for (Dial& dial : dials_) {
       if (!std::exchange(dial.under_way, false)) continue;
-      window_->note_loss();
+      window_->note_loss(time_.now());
       dial.turn->requeue();
     }
     time_.advance(0s);
@@ -117,6 +117,13 @@ TEST_F(DialWindowTest, StaysShutWhileDialsAreLostNowAndThen) {
   }
   answer_for(4s);
   EXPECT_GE(under_way(), 5);
+}
+
+TEST_F(DialWindowTest, ReopensAsSoonIfItsFirstDialIsLost) {
+  add(2000);
+  drop();
+  answer_for(7s);
+  EXPECT_EQ(under_way(), 5);
 }
 
 TEST_F(DialWindowTest, ALocalOneReopensAtOnce) {
