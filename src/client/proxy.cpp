@@ -203,7 +203,9 @@ Proxy::Proxy(Loop& loop, OpenFiles& files, const SocketAddress& address, MakeDia
       make_dialect_(std::move(make_dialect)),
       connect_(std::move(connect)),
       options_(std::move(options)),
-      listener_(loop, address, [this](auto socket) { accept(std::move(socket)); }) {}
+      listener_(loop, address, [this](auto socket) { accept(std::move(socket)); }) {
+  listener_.limit_unread();
+}
 
 Proxy::~Proxy() = default;
 

@@ -33,9 +33,11 @@ Json address_request(std::string_view command, const Setting& typed) {
 }
 
 std::unique_ptr<Listener::Port> listen_for_owner(Loop& loop, const Listener::Accepted& accepted) {
-  return loop.listen(any_loopback_port(), [accepted](std::unique_ptr<Socket> socket) {
+  auto port = loop.listen(any_loopback_port(), [accepted](std::unique_ptr<Socket> socket) {
     if (is_owner_or_root(socket->user())) accepted(std::move(socket));
   });
+  port->limit_unread();
+  return port;
 }
 
 Endpoint application_endpoint(const Setting& setting) {

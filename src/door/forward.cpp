@@ -32,6 +32,7 @@ Forward::Forward(SystemLoop& loop, const Path& state, const Endpoint& local,
         destination.user = user;
         door_.admit(pipe_of(std::move(socket)), destination);
       })) {
+  listener_->limit_unread();
   door_.on_ended = warn_unless_clean;
 }
 

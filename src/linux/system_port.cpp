@@ -102,6 +102,8 @@ class SystemPort final : public HeldPort {
     return ask_endpoint(getsockname, descriptor()).value_or(Endpoint{});
   }
 
+  void limit_unread() override { limit_unread_on_loopback(descriptor(), endpoint()); }
+
   // A Unix socket leaves its file. A TCP socket stays bound, and stops sharing its port.
   void stop_listening() override {
     if (!std::exchange(listening_, false)) return;

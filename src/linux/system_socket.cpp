@@ -23,6 +23,16 @@ namespace {
 constexpr int kEthernetMtu = 1500;
 // IPv6's least packet of 1,280 bytes, less its header and TCP's.
 constexpr int kSafeSegment = 1220;
+// A writer's buffer starts at some tens of segments, which on loopback have 64 kB each. It then
+// grows with what the reader lets it have in flight. This segment just fits in 16 KiB with the
+// kernel's notes.
+constexpr int kLoopbackSegment = 15600;
+// It may double, but no more, since the handshake then offers no scaling. That passes about 1 GB/s.
+// Being well within the buffer, it does not shrink for a few unread bytes: see `had_sent_all`.
+constexpr int kLoopbackWindow = 32 << 10;
+// The size at which a reader's buffer starts. Within that round trip it passes 100 MB/s.
+constexpr int kSteadyBuffer = 64 << 10;
+constexpr Duration kNearby = 600us;
 // With kIdleBeforeProbes, an idle peer that has vanished is given up after 85 s.
 constexpr int kProbes = 9;
 // The same while bytes are owed. TCP_USER_TIMEOUT would also cut a reader that has only paused.
@@ -78,7 +88,10 @@ std::optional<std::error_code> begin(int opened, const SocketAddress& address,
                                      const RawAddress& raw, Dialling::Close close,
                                      const std::optional<Endpoint>& source) {
   if (opened < 0) return last_error();
-  if (close == Dialling::Close::kWithReset) set_reset_on_close(opened, true);
+  if (close == Dialling::Close::kWithReset) {
+    set_reset_on_close(opened, true);
+    limit_unread_on_loopback(opened, address);
+  }
   if (raw.family() != AF_UNIX) set_stream_options(opened);
   keep_packets_small(opened, address, raw);
   if (source) {
@@ -164,6 +177,11 @@ class SystemSocket final : public Socket {
   void reset_on_close(bool on) override { set_reset_on_close(descriptor(), on); }
   void limit_unsent(std::size_t bytes) override {
     set_option(descriptor(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, static_cast<int>(bytes));
+  }
+  void limit_unread() override {
+    const auto there = remote();
+    if (there && !there->is_loopback() && progress().round_trip < kNearby)
+      set_option(descriptor(), SOL_SOCKET, SO_RCVBUF, kSteadyBuffer);
   }
   void tolerate_loss() override {
     const auto there = remote();
@@ -360,6 +378,14 @@ void set_stream_options(int descriptor) {
   set_option(descriptor, IPPROTO_TCP, TCP_NODELAY, 1);
   // Or a read would pass over a byte that was sent as urgent, and leave a silent gap.
   set_option(descriptor, SOL_SOCKET, SO_OOBINLINE, 1);
+}
+
+void limit_unread_on_loopback(int descriptor, const SocketAddress& address) {
+  const Endpoint* endpoint = std::get_if<Endpoint>(&address);
+  if (endpoint == nullptr || !endpoint->is_loopback()) return;
+  set_option(descriptor, IPPROTO_TCP, TCP_MAXSEG, kLoopbackSegment);
+  set_option(descriptor, SOL_SOCKET, SO_RCVBUF, kSteadyBuffer);
+  set_option(descriptor, IPPROTO_TCP, TCP_WINDOW_CLAMP, kLoopbackWindow);
 }
 
 int descriptor_of(const Socket& socket) {

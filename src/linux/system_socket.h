@@ -54,5 +54,7 @@ Endpoint caller_of(const Socket& socket);
 
 // For every TCP socket, before it connects or listens.
 void set_stream_options(int descriptor);
+// As Socket::limit_unread, before it connects to that address or accepts callers at it.
+void limit_unread_on_loopback(int descriptor, const SocketAddress& address);
 
 }  // namespace lh

@@ -101,6 +101,11 @@ class Socket {
   // These are for TCP, and do nothing to a Unix socket.
   // It takes no more while that many bytes have not yet left.
   virtual void limit_unsent(std::size_t bytes) = 0;
+  // For a program that may give up unless it sees progress. Linux wakes a blocked writer only when
+  // a third of its buffer has gone, and lets that grow to megabytes on a short, fast path. This
+  // keeps it small for a peer in a container or on the same network. On loopback it is too late:
+  // see Listener::limit_unread and Dialling::Close.
+  virtual void limit_unread() {}
   // Chooses a congestion control that stays quick when packets are lost, if there is one.
   virtual void tolerate_loss() {}
   // After that, and not on loopback: TCP holds each acknowledgement for 40 ms, so that data can
@@ -125,6 +130,7 @@ class Socket {
 // A connection that Loop::dial has begun. That is the dear part of connecting.
 class Dialling {
  public:
+  // One that closes with a reset carries a stream, and is as if Listener::limit_unread applied.
   enum class Close { kCleanly, kWithReset };
 
   Dialling() = default;
@@ -145,6 +151,7 @@ class Listener {
    public:
     virtual ~Port() = default;
     virtual Endpoint endpoint() const = 0;
+    virtual void limit_unread() {}
   };
 
   // Throws Error. A Unix socket replaces only a socket that nobody holds, is open to its owner
@@ -153,6 +160,8 @@ class Listener {
 
   // For TCP: the address bound, with the port that was chosen for 0.
   Endpoint endpoint() const { return port_->endpoint(); }
+  // As Socket::limit_unread, for later callers of a loopback port.
+  void limit_unread() { port_->limit_unread(); }
 
  private:
   std::unique_ptr<Port> port_;

@@ -172,8 +172,10 @@ int Enclosure::open_diagnostics() const {
 
 std::unique_ptr<Listener::Port> Enclosure::listen(SystemLoop& loop,
                                                   Listener::Accepted accepted) const {
-  return listen_on(loop, open_socket(AF_INET, SOCK_STREAM), any_loopback_port(),
-                   std::move(accepted));
+  auto port =
+      listen_on(loop, open_socket(AF_INET, SOCK_STREAM), any_loopback_port(), std::move(accepted));
+  port->limit_unread();
+  return port;
 }
 
 FileDescriptor Enclosure::open_folder(const Path& folder) const {

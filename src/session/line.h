@@ -89,6 +89,12 @@ class Line {
   // Closed, or the far side has left or broken the protocol.
   bool over() const { return over_ || outbox_.failed(); }
   bool owed_an_answer() const { return !outbox_.empty(); }
+  // How many of its records the far side has, modulo 2^32.
+  std::uint32_t acknowledged() const { return outbox_.first_number(); }
+  // The same count, once all that is now queued has arrived.
+  std::uint32_t queued() const {
+    return acknowledged() + static_cast<std::uint32_t>(outbox_.size());
+  }
   // Whether an authentic payload has come since the last call.
   bool take_heard() { return std::exchange(heard_, false); }
   // Whether a transfer stands in a queue on the path, and leaves it slowly.

@@ -12,6 +12,7 @@ class SocketPipe final : public Pipe {
       : socket_(std::move(socket)), user_is_seen_(user_is_seen) {
     socket_->reset_on_close(true);
     socket_->limit_unsent(kMostUnsent);
+    socket_->limit_unread();
     socket_->reset_if_peer_vanishes();
   }
 

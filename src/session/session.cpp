@@ -238,6 +238,7 @@ void Session::turn() {
   if (side_ == Side::kHost) asks_ = 0;
   deliver();
   collect();
+  read_ahead();
   if (!line_.over()) watch_speed();
   if (!line_.over()) watch();
   line_.transmit();
@@ -296,6 +297,17 @@ void Session::collect() {
     watchdog_.saw_data();
     line_.transmit(true);
   }
+}
+
+void Session::read_ahead() {
+  const std::size_t arrived = read_ahead_.end_round(scheduler_.now(), line_.acknowledged());
+  if (arrived == 0) return;
+  std::vector<Stream*> waiting;
+  for (auto& [id, stream] : streams_) {
+    if (stream.waits_for_path()) waiting.push_back(&stream);
+  }
+  for (Stream* stream : waiting)
+    stream->read_ahead(budget_, ReadAheadPace::share(arrived, waiting.size()));
 }
 
 void Session::note_conversation(wire::StreamId id, bool is_one) {

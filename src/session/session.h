@@ -113,6 +113,7 @@ class Session final : private Line::Owner, private Stream::Owner {
   void turn();
   void deliver();
   void collect();
+  void read_ahead();
   // The one to read from, if the line would take that at once.
   std::optional<Lane> next_lane();
   void note_conversation(wire::StreamId id, bool is_one);
@@ -149,6 +150,7 @@ class Session final : private Line::Owner, private Stream::Owner {
   std::set<wire::StreamId> conversations_;
   std::size_t read_size_ = 0;
   Time last_read_;
+  ReadAheadPace read_ahead_;
   wire::frame::WayBack way_back_;
 
   // On a host: the last streams that the client has reset.

@@ -76,6 +76,8 @@ void Stream::send_now(ByteSpan data) {
   credit_ -= data.size();
   splice_.moved(kNear, data.size());
   line_.send_data(id_, data);
+  last_queued_ = line_.queued();
+  longest_flight_ = std::max(longest_flight_, last_queued_ - line_.acknowledged());
 }
 
 void Stream::mind_budget() {
@@ -196,7 +198,7 @@ void Stream::deliver(Time now) {
 void Stream::drop_input() {
   ByteArray<4096> block{};
   while (splice_.receiving(kNear).has_more() && !splice_.writes_in_vain(kNear)) {
-    const Transfer read = pipe_->read(block);
+    const Transfer read = read_pipe(block);
     if (read.status != Transfer::kDone) return take_read_failure(read.status);
     splice_.dropped(kNear, read.size);
     heard_.lost = true;
@@ -215,10 +217,27 @@ void Stream::collect(MutableBytes scratch) {
   settle();
 }
 
+bool Stream::waits_for_path() const {
+  if (!pipe_ || over() || is_cut() || !splice_.receiving(kNear).has_more()) return false;
+  const bool has_some_in_flight =
+      line_.queued() - last_queued_ < line_.queued() - line_.acknowledged();
+  return usable_credit() > 0 ? collection_wanted_ : has_some_in_flight;
+}
+
+void Stream::read_ahead(SessionBudget& budget, std::size_t most) {
+  if (!ahead_) ahead_ = std::make_unique<ReadAhead>(budget);
+  const std::size_t bound = std::max(kBaseWindow, longest_flight_ * wire::kRecordSize);
+  ahead_->fill(*pipe_, std::min(most, bound - ahead_->size()));
+}
+
+Transfer Stream::read_pipe(MutableBytes into) {
+  return ahead_ ? ahead_->read(*pipe_, into) : pipe_->read(into);
+}
+
 bool Stream::is_conversation() const { return short_reads_ == kConversation; }
 
 void Stream::read_once(MutableBytes scratch) {
-  const Transfer read = pipe_->read(scratch);
+  const Transfer read = read_pipe(scratch);
   if (read.status == Transfer::kDone) {
     volunteer_receipt();
     send_now(scratch.first(read.size));
@@ -250,7 +269,8 @@ void Stream::take_read_failure(Transfer::Status status) {
 void Stream::settle() {
   const bool is_broken = splice_.is_broken(kNear);
   if (is_broken) splice_.dropped(kFar, inbox_.clear());
-  if (is_broken && unsent_.empty() && pipe_->is_spent()) splice_.take_cut(kNear);
+  const bool holds_none = unsent_.empty() && (!ahead_ || ahead_->size() == 0);
+  if (is_broken && holds_none && pipe_->is_spent()) splice_.take_cut(kNear);
   if (inbox_.empty()) {
     is_cut() && expects_data() ? splice_.take_cut(kFar) : splice_.drain(kFar);
   }

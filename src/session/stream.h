@@ -2,6 +2,7 @@
 
 #include "session/inbox.h"
 #include "session/line.h"
+#include "session/read_ahead.h"
 #include "session/splice.h"
 #include "session/watchdog.h"
 
@@ -11,8 +12,8 @@ namespace lh::session {
 inline constexpr std::size_t kQuietRead = 4 << 10;
 
 // Moves one stream's bytes between a pipe and the line, which are the near and far sides of its
-// Splice. It has no send buffer: it reads only what the far side has room for, and only when the
-// line can send it.
+// Splice. But for a ReadAhead, it reads only what the far side has room for, and only when the line
+// can send it.
 class Stream final : private StreamSide {
  public:
   class Owner {
@@ -54,6 +55,10 @@ class Stream final : private StreamSide {
   void deliver(Time now);
   // Reads once from the pipe into the line, through `scratch`.
   void collect(MutableBytes scratch);
+  // It waits for the line, or for credit while its own bytes are still on their way.
+  bool waits_for_path() const;
+  // Reads up to that much more meanwhile.
+  void read_ahead(SessionBudget& budget, std::size_t most);
   // It sends one short message after another, as a call, a chat or a terminal does.
   bool is_conversation() const;
   void reset();
@@ -93,6 +98,7 @@ class Stream final : private StreamSide {
   std::size_t usable_credit() const { return credit_ - std::min(credit_, held_back_); }
   bool pauses_for_receipt(Time now);
   void write_out();
+  Transfer read_pipe(MutableBytes into);
   void read_once(MutableBytes scratch);
   void take_read_failure(Transfer::Status status);
   void drop_input();
@@ -106,11 +112,16 @@ class Stream final : private StreamSide {
   Line& line_;
   const Side side_;
   std::unique_ptr<Pipe> pipe_;
+  // Null until it has had to wait.
+  std::unique_ptr<ReadAhead> ahead_;
   Inbox inbox_;
   Splice splice_;
   // Early bytes that found no room. They have had their credit.
   Bytes unsent_;
   std::size_t credit_ = kBaseWindow;
+  // Line::queued after its last bytes, and the most records that any of them have been behind.
+  std::uint32_t last_queued_ = 0;
+  std::uint32_t longest_flight_ = 0;
   std::size_t held_back_ = 0;
   std::uint64_t received_ = 0;
   // The offset that each side has asked about, and the receipts that it has been sent.

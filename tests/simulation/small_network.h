@@ -12,6 +12,8 @@ class Talker;
 // What the applications at one end of some streams have seen.
 struct Heard {
   std::size_t bytes = 0;
+  // What has been read from them.
+  std::size_t given = 0;
   int open = 0;
   std::list<Talker*> talkers;
 };
@@ -46,6 +48,7 @@ class Talker final : public Pipe {
     const std::size_t size = std::min(left_, into.size());
     std::ranges::fill(into.first(size), 0);
     left_ -= size;
+    heard_.given += size;
     return {size > 0 ? Transfer::kDone : Transfer::kEnded, size};
   }
   Transfer write(ByteSpan bytes) override {

@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "session/filter_pipe.h"
 #include "world.h"
 
 namespace lh::sim {
@@ -12,8 +13,23 @@ constexpr PathShape kThin{.cell_time = 8ms};
 constexpr PathShape kSlow{.cell_time = 5ms, .cells = 450};
 constexpr PathShape kQuick{.cell_time = 200us, .cells = 4096};
 
+// As from a socket, a read is short only if there is no more. An App's stop where its noise wraps.
+struct WholeReads final : FilterPipe {
+  using FilterPipe::FilterPipe;
+  Transfer read(MutableBytes into) override {
+    Transfer got = inner().read(into);
+    if (got.status == Transfer::kDone && got.size < into.size())
+      got.size += inner().read(into.subspan(got.size)).size;
+    return got;
+  }
+  Transfer write(ByteSpan bytes) override { return inner().write(bytes); }
+  void when_readable(Task task) override { inner().when_readable(std::move(task)); }
+  void when_writable(Task task) override { inner().when_writable(std::move(task)); }
+};
+
 struct Legacy : World {
   explicit Legacy(PathShape shape) : World(shape) {
+    wrap = wrap_backend = [](auto pipe) { return std::make_unique<WholeReads>(std::move(pipe)); };
     client->act_as_legacy();
     host->act_as_legacy();
   }
@@ -45,7 +61,7 @@ TEST(LegacySession, SizesItsWindowAsTheLineChanges) {
   world.watch(30s);
   world.circuit->freeze();
   world.watch(20s);
-  EXPECT_EQ(world.history, 7845620972484024049U);
+  EXPECT_EQ(world.history, 17149805603714495287U);
 }
 
 TEST(LegacySession, OrdersItsStreamsAndIsNotGentleBesideAChat) {
@@ -59,7 +75,7 @@ TEST(LegacySession, OrdersItsStreamsAndIsNotGentleBesideAChat) {
     world.watch(2s, &chat);
     EXPECT_FALSE(world.client->is_backlogged());
   }
-  EXPECT_EQ(world.history, 15361182676972851420U);
+  EXPECT_EQ(world.history, 5840080142922239778U);
 }
 
 TEST(LegacySession, SharesATransferBetweenTwoCircuits) {
@@ -76,7 +92,7 @@ TEST(LegacySession, SharesATransferBetweenTwoCircuits) {
   world.second->freeze();
   world.watch(10s);
   EXPECT_EQ(world.resumes, 1);
-  EXPECT_EQ(world.history, 13250014175851656008U);
+  EXPECT_EQ(world.history, 17336565441210267700U);
 }
 
 TEST(LegacySession, IgnoresAPurge) {
@@ -89,7 +105,7 @@ TEST(LegacySession, IgnoresAPurge) {
   world.leave_circuit();
   world.watch(5s);
   EXPECT_EQ(world.resumes, 1);
-  EXPECT_EQ(world.history, 13968152300300402127U);
+  EXPECT_EQ(world.history, 14879997509015991558U);
 }
 
 }  // namespace

@@ -1,0 +1,68 @@
+// A backend writes to a line of 18 kB/s, which takes a minute for the first flight.
+#include <gmock/gmock.h>
+
+#include "world.h"
+
+namespace lh::sim {
+namespace {
+
+struct SlowLine : testing::Test {
+  // The whole of it has been read, and the end too, while much has yet to leave.
+  void answer_and(const Task& end) {
+    talk.backend.write(kAnswer);
+    end();
+    world.clock.advance(40s);
+    ASSERT_EQ(talk.backend.taken, kAnswer);
+    ASSERT_LT(world.circuit->sent_by(1) * wire::kRecordSize, kAnswer - 100'000);
+  }
+  void TearDown() override { EXPECT_THAT(world.faults, testing::IsEmpty()); }
+
+  static constexpr std::size_t kAnswer = 1'400'000;
+  World world{{.cell_time = 50ms}, 1, 16 * kMiB};
+  Talk& talk = world.open();
+};
+
+TEST_F(SlowLine, EachStreamIsReadSteadily) {
+  Talk& other = world.open();
+  talk.backend.write(kEndless);
+  other.backend.write(kEndless);
+  world.clock.advance(2s);
+  for (int span = 0; span < 30; ++span) {
+    const std::array before{talk.backend.taken, other.backend.taken};
+    world.clock.advance(20s);
+    EXPECT_GT(talk.backend.taken - before[0], 100'000U) << span;
+    EXPECT_GT(other.backend.taken - before[1], 100'000U) << span;
+    EXPECT_LT(world.host_budget.held(), kBaseWindow);
+  }
+  EXPECT_LT(world.host_budget.held(), 150'000U);
+}
+
+TEST_F(SlowLine, AnEndWaitsBehindWhatWasReadAhead) {
+  answer_and([&] { talk.backend.close_writing(); });
+  world.clock.advance(60s);
+  EXPECT_EQ(talk.visitor.received, kAnswer);
+  EXPECT_TRUE(talk.visitor.saw_end);
+}
+
+TEST_F(SlowLine, AResetWaitsBehindWhatWasReadAhead) {
+  talk.backend.is_spent = true;
+  answer_and([] {});
+  talk.backend.crash();
+  world.clock.advance(60s);
+  EXPECT_EQ(talk.visitor.received, kAnswer);
+  EXPECT_TRUE(talk.visitor.saw_reset);
+}
+
+TEST_F(SlowLine, NothingIsReadAheadWhileNothingArrives) {
+  talk.backend.write(kEndless);
+  world.clock.advance(20s);
+  world.reachable = false;
+  world.circuit->freeze(1);
+  world.clock.advance(3s);
+  const std::size_t before = talk.backend.taken;
+  world.clock.advance(30s);
+  EXPECT_EQ(talk.backend.taken, before);
+}
+
+}  // namespace
+}  // namespace lh::sim
