@@ -40,7 +40,7 @@ For relays that stay silent, that counts from when they fell silent. The last tw
 | `silent10-packets` | 99.93, 99.95, 99.99% | 99.93, 99.99, 99.99 | 0, 0, 0 | 0, 0, 0 |
 | `silent30-packets` | 94, 95, 94% | 98.9, 99.0, 99.3 | 1, 3, 1 | 0, 4 `busy`, 0 |
 
-The failed fetches and each kind of false error are [known issues](../../docs/known-issues.md), and the fetches have four causes (`journal/bugs/network/owed-fetches-in-a-full-network.md`). `restart-relays-packets` also reset 12 to 17 streams, and `silent30-packets` up to 3.
+The failed fetches and each kind of false error are [known issues](../../README.md#known-issues), and the fetches have four causes (`journal/bugs/network/owed-fetches-in-a-full-network.md`). `restart-relays-packets` also reset 12 to 17 streams, and `silent30-packets` up to 3.
 The journal has earlier runs of more scenarios (`journal/passes.md`).
 
 - A visit that is served in a surge may first have waited 7 s for its turn.

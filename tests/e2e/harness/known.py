@@ -1,4 +1,4 @@
-"""Tests of bugs that are still open. Each has a line in docs/known-issues.md.
+"""Tests of bugs that are still open. Each has a line in README.md or docs/known-issues.md.
 
     @known_issue
     def test_a_fetch_outlasts_two_dead_seats(lab):
