@@ -305,6 +305,12 @@ std::optional<std::string> Authority::Parts::unproven_fork() const {
 }
 
 std::optional<std::string> Authority::Parts::trouble() const {
+  const bool stalled = view_->height() == 0 || loop_.now() > advanced_at_ + kStalled;
+  // A signed time cannot be waited out, and would pass for a jump of this machine's clock.
+  if (stalled && !view_.forked() && view_->time() > loop_.wall() + kLongestLead) {
+    return "the roster has stopped at a time past its clock; if that clock is right, the roster "
+           "waits for a recovery entry; see 'lanternhouse recovery draft --help'";
+  }
   if (auto why = view_.trouble()) return why;
   if (auto why = unproven_fork()) return why;
   if (!council_.member()) return "the roster does not name this authority";
@@ -319,9 +325,7 @@ std::optional<std::string> Authority::Parts::trouble() const {
   }
   if (auto why = council_.abstention()) return why;
   if (!council_.voting()) return "catching up before it votes";
-  if (view_->height() == 0 || loop_.now() > advanced_at_ + kStalled) {
-    return "the authorities have agreed on no entry lately";
-  }
+  if (stalled) return "the authorities have agreed on no entry lately";
   if (census_.doubts_itself()) {
     return "it misses over a third of the relays, and suspects its own connection";
   }

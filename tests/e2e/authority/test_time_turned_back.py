@@ -33,3 +33,15 @@ def test_visits_go_on_after_time_is_turned_back_with_two_of_six_directories_dead
     assert client.ask("fetch", address).get("revision", owed) >= owed
     network.start(*dead)
     assert eventually(lambda: host.ask("publish").get("revision"), "an acknowledgement") > owed
+
+
+def test_an_authority_whose_clock_is_right_again_names_the_recovery_entry(lab):
+    network = lab.network(relays=12, authorities=1)
+    (authority,) = network.authorities()
+    network.stop(authority)
+    run("testnet", "start", network.folder, authority.name, env=os.environ | wrong_by(86400))
+    height = authority.status()["height"]
+    eventually(lambda: authority.status()["height"] > height + 1, "entries in the future")
+    network.stop(authority)
+    network.start(authority)
+    eventually(lambda: "waits for a recovery entry" in trouble(authority), "the advice")
