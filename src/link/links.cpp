@@ -307,12 +307,14 @@ void Links::shed_loose() {
   while (has_too_many_loose()) links_.at(*loose_.begin())->close();
 }
 
+bool Links::is_full() const { return firm_links() >= most_links_ * kPartsForStrangers / kParts; }
+
 // A pin keeps every stranger whom it has answered, and sets no limit on the answers: others could
 // use that up, and so shut its users out.
 bool Links::may_answer(const Link& link, const std::optional<NodeId>& claimed, std::size_t size) {
   const bool listed = claimed && callers_.is_listed(*claimed);
   if (!callers_.may_be_pinned()) return listed || pay_for_strangers_answer(size);
-  if (firm_links() >= most_links_ * kPartsForStrangers / kParts) return listed;
+  if (is_full()) return listed;
   loose_.erase(link.number_);
   return true;
 }

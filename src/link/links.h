@@ -176,6 +176,8 @@ class Links {
     std::uint64_t brief_cells = 0;
   };
   const Traffic& traffic() const { return traffic_; }
+  // It has no file for another user.
+  bool is_full() const;
   std::size_t link_count() const { return links_.size(); }
   std::size_t channel_count() const { return channel_count_; }
   std::size_t held_bytes() const { return held_; }

@@ -204,6 +204,8 @@ Json Relay::status() const {
     trouble = "its --quota has nothing left for today, so it is off the network until it has room";
   if (port_trouble_) trouble = port_trouble_;
   if (!trouble && roster_->height() == 0) trouble = links_.version_trouble();
+  if (!trouble && links_.is_full())
+    trouble = "it turns users away for want of open files; raise its limit, as with 'ulimit -n'";
   if (!trouble) trouble = check_in_.trouble();
   if (!trouble) trouble = follower_.trouble();
   if (!trouble) trouble = directory_.trouble();

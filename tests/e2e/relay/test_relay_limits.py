@@ -41,6 +41,18 @@ def test_relays_that_run_out_of_descriptors_carry_on_and_recover(lab):
     eventually(lambda: all(relay.status()["healthy"] for relay in network.relays()))
 
 
+def test_a_guard_that_has_no_file_for_another_user_says_so(lab):
+    network = lab.network(
+        relays=12, preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (58, 58))
+    )
+
+    def another_user_fills_one():
+        lab.daemon("client", "--network", network.file, "--socks", "off", "--http", "off")
+        return any("open files" in (it.status().get("trouble") or "") for it in network.relays())
+
+    assert any(another_user_fills_one() for _ in range(60))
+
+
 def newcomer_gets_past(lab, network_file, crowd, newcomer):
     """Whether a relay answers `newcomer`, once it has turned away one of `crowd` or taken 800."""
     machine = Machine(lab)

@@ -1,0 +1,11 @@
+# A relay that turned users away for want of files was healthy
+
+**Found by** a model tester.
+
+**How it showed.** With 72 files each, 11 of 28 relays hung up on new users, and none said why. A new client that drew three of them in one colour stayed cut off, and blamed its own line.
+
+**Cause.** `Links` refused with a bare hang-up, and the relay's status did not ask it.
+
+**Fix.** The relay is unhealthy while it is that full, and names the limit. **The client's side is open:** the roster calls such guards up, so it draws no other.
+
+**Test.** `test_relay_limits.py::test_a_guard_that_has_no_file_for_another_user_says_so`, which failed without the fix.
