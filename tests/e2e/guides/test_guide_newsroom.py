@@ -17,6 +17,7 @@ import pytest
 from harness import Daemon, Host, SocksError, eventually, read_all, read_exactly
 from harness.guides import Guide
 from harness.servers import running, server_program, sshd_command
+from harness.units import setting
 from prometheus_client.parser import text_string_to_metric_families
 
 ME = pwd.getpwuid(os.geteuid()).pw_name
@@ -92,6 +93,11 @@ class Newsroom:
         site = self.guide.write("The website")
         self.guide.run("The website")
         self.site = site
+        killed = start_nginx(self.lab, self.root, site, "news")
+        os.killpg(killed.pid, signal.SIGKILL)
+        killed.wait()
+        (before_start,) = setting(self.guide.write("The website"), "ExecStartPre")
+        subprocess.run(before_start.split(), check=True)
         self.nginx = start_nginx(self.lab, self.root, site, "news")
 
     def the_host(self):
