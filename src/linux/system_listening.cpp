@@ -205,7 +205,9 @@ bool is_listening(int diagnostics, const Endpoint& address) {
 }
 
 bool is_backlog_full(int diagnostics, const Endpoint& address, const Endpoint& caller) {
-  const auto found = find_socket(diagnostics, address, caller);
+  auto found = find_socket(diagnostics, address, caller);
+  // What is left of an earlier connection from there hides the listener, which still gets the SYN.
+  if (found && found->idiag_state != TCP_LISTEN) found = find_socket(diagnostics, address, {});
   return found && found->idiag_state == TCP_LISTEN && found->idiag_rqueue > found->idiag_wqueue;
 }
 
