@@ -235,6 +235,10 @@ void HttpMessage::change_header(std::string_view name,
   }
 }
 
+void HttpMessage::add_header(std::string name, std::string value) {
+  state_->head.headers.push_back({std::move(name), std::move(value)});
+}
+
 std::set<std::string> HttpMessage::named_in_connection() const {
   std::set<std::string> names;
   for (const Header& header : state_->head.headers) {

@@ -46,6 +46,8 @@ class HttpMessage {
   // Gives each header of that name a new value. It must not be one that frames the message.
   void change_header(std::string_view name,
                      const std::function<std::string(const std::string&)>& change);
+  // The same holds for this.
+  void add_header(std::string name, std::string value);
   // Whether it asks for a WebSocket, or agrees to one.
   bool is_websocket() const;
   // Of a request: whether its sender has said that it would use the connection again.

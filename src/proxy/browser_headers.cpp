@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <functional>
 
 #include "crypto/text.h"
@@ -11,6 +12,7 @@ namespace {
 
 // The same everywhere, since a script can see it.
 constexpr std::string_view kSecureAlias = "lantern.";
+constexpr unsigned kOk = 200;
 
 // Keeps the separators, and the space around each item.
 std::string with_items_changed(std::string_view list, std::string_view separators,
@@ -26,19 +28,47 @@ std::string with_items_changed(std::string_view list, std::string_view separator
   return changed;
 }
 
+std::string secret_alias(const Digest& tag) {
+  return fmt::format("{:02x}.", fmt::join(ByteSpan(tag.bytes).first(12), ""));
+}
+
+// Whether no browser shows a page of that type, whatever it then makes of the file's name.
+bool is_download(std::string_view content_type) {
+  const std::string type = lower_case(trimmed(content_type.substr(0, content_type.find(';'))));
+  constexpr std::array kShown{"text/", "image/", "audio/", "video/", "multipart/"};
+  constexpr std::array kShownEndings{"/pdf", "json", "xml", "script", "/ogg"};
+  return type.find('/') != std::string::npos &&
+         std::ranges::none_of(kShown, [&](const char* it) { return type.starts_with(it); }) &&
+         std::ranges::none_of(kShownEndings, [&](const char* it) { return type.ends_with(it); });
+}
+
+void call_attachment(HttpMessage& response) {
+  if (!response.header("content-disposition")) response.add_header("Content-Disposition", "");
+  response.change_header("content-disposition", [](const std::string& value) {
+    // Some sites give only a file's name.
+    const std::size_t end = std::min(value.find_first_of(";="), value.size());
+    return end < value.size() && value[end] == '=' ? "attachment; " + value
+                                                   : "attachment" + value.substr(end);
+  });
+}
+
 }  // namespace
 
 BrowserHeaders::BrowserHeaders(const Digest& secret, std::string_view host,
                                const HttpMessage& request) {
-  if (request.header("user-agent").value_or("").find("Chrome/") == std::string::npos) return;
-  const Digest tag = hash("cookie alias", {secret.bytes, bytes_of(lower_case(host))});
-  host_alias_ = fmt::format("{:02x}.", fmt::join(ByteSpan(tag.bytes).first(12), ""));
+  if (request.header("user-agent").value_or("").find("Chrome/") == std::string::npos) {
+    is_page_in_firefox_ = request.header("accept").value_or("").starts_with("text/html");
+    return;
+  }
+  host_alias_ = secret_alias(hash("cookie alias", {secret.bytes, bytes_of(lower_case(host))}));
+  http_alias_ = secret_alias(hash("http cookie alias", {secret.bytes}));
 }
 
 std::string_view BrowserHeaders::alias_for(std::string_view cookie) const {
   const std::string lower = lower_case(cookie);
   if (host_alias_.empty()) return {};
   if (lower.starts_with("__secure-")) return kSecureAlias;
+  if (lower.starts_with("__http-")) return http_alias_;
   return lower.starts_with("__host-") ? host_alias_ : std::string_view();
 }
 
@@ -57,16 +87,29 @@ void BrowserHeaders::adapt_response(HttpMessage& response) const {
       return lower_case(trimmed(directive)) == "upgrade-insecure-requests" ? "" : directive;
     });
   });
-  response.change_header("set-cookie", [this](const std::string& cookie) {
-    const std::string_view alias = alias_for(cookie);
-    // No browser takes a __Host- cookie for a whole domain, and its alias would be seen there.
-    bool has_domain = false;
-    with_items_changed(cookie, ";", [&](std::string_view attribute) {
-      has_domain |= lower_case(attribute).starts_with("domain");
-      return attribute;
-    });
-    return has_domain && alias == host_alias_ ? cookie : std::string(alias) + cookie;
-  });
+  if (has_aliases())
+    response.change_header("set-cookie", [this](const auto& it) { return adapted_cookie(it); });
+  if (is_page_in_firefox_ && response.status() == kOk &&
+      is_download(response.header("content-type").value_or("")))
+    call_attachment(response);
+}
+
+std::string BrowserHeaders::adapted_cookie(const std::string& cookie) const {
+  const std::size_t pair = std::min(cookie.find(';'), cookie.size());
+  bool has_domain = false;
+  bool is_http_only = false;
+  const std::string attributes =
+      with_items_changed(std::string_view(cookie).substr(pair), ";", [&](std::string_view it) {
+        const std::string name = lower_case(trimmed(it.substr(0, it.find('='))));
+        has_domain |= name == "domain";
+        is_http_only |= name == "httponly";
+        return name == "partitioned" ? "" : it;
+      });
+  // No browser takes these, and their aliases would be seen by a subdomain or a script.
+  const std::string_view alias = alias_for(cookie);
+  if ((alias == host_alias_ && has_domain) || (alias == http_alias_ && !is_http_only))
+    return cookie;
+  return std::string(alias) + cookie.substr(0, pair) + attributes;
 }
 
 }  // namespace lh

@@ -54,6 +54,36 @@ TEST(BrowserHeaders, AHostsCookieComesBackOnlyToThatHost) {
   EXPECT_EQ(received(site, "set-cookie", "__Host-a=1; Domain=site"), "__Host-a=1; Domain=site");
 }
 
+TEST(BrowserHeaders, ChromiumKeepsPartitionedCookiesAndThoseThatNoScriptMaySet) {
+  const BrowserHeaders site = chromium_at("site");
+  EXPECT_EQ(received(site, "set-cookie", "partitioned=1; Partitioned ; Secure"),
+            "partitioned=1; ; Secure");
+  const std::string kept = received(site, "set-cookie", "__Http-c=1; HttpOnly; Domain=site");
+  EXPECT_FALSE(kept.starts_with("__"));
+  EXPECT_EQ(sent(chromium_at("sub.site"), kept.substr(0, kept.find(';'))), "__Http-c=1");
+  EXPECT_EQ(received(site, "set-cookie", "__Http-c=1; Secure"), "__Http-c=1; Secure");
+  EXPECT_EQ(sent(site, "lantern.__Http-c=1"), "lantern.__Http-c=1");
+}
+
+TEST(BrowserHeaders, FirefoxIsToldThatADownloadIsAnAttachment) {
+  const auto disposition = [](const std::string& accept, const std::string& headers) {
+    HttpMessage response = message(HttpMessage::Kind::kResponse, "HTTP/1.1 200 OK\r\n" + headers);
+    BrowserHeaders(Digest{}, "site", request("Accept: " + accept)).adapt_response(response);
+    return response.header("content-disposition").value_or("none");
+  };
+  const std::string download = "Content-Type: application/force-download";
+  EXPECT_EQ(disposition("text/html,*/*", download), "attachment");
+  for (const char* given : {"inline; filename=a.pdf", "filename=a.pdf"}) {
+    EXPECT_EQ(disposition("text/html", download + "\r\nContent-Disposition: " + given),
+              "attachment; filename=a.pdf");
+  }
+  EXPECT_EQ(disposition("*/*", download), "none");
+  for (const std::string shown : {"Text/HTML; charset=utf-8", "application/pdf", "image/webp",
+                                  "application/xhtml+xml", "application/json", ""}) {
+    EXPECT_EQ(disposition("text/html", "Content-Type: " + shown), "none") << shown;
+  }
+}
+
 TEST(BrowserHeaders, FirefoxGetsCookiesAsTheyAre) {
   const BrowserHeaders firefox(Digest{}, "site", request("User-Agent: Mozilla/5.0 Firefox/140.0"));
   EXPECT_EQ(received(firefox, "set-cookie", "__Host-a=1"), "__Host-a=1");
