@@ -11,7 +11,6 @@
 #include "daemon/visiting.h"
 #include "door/door.h"
 #include "http/html.h"
-#include "http/percent.h"
 #include "launcher/page_server.h"
 #include "launcher/start_page.h"
 #include "sandbox/browser.h"
@@ -22,19 +21,19 @@ namespace {
 
 // A browser shows only its own error if HTTPS is refused. Plain HTTP is left for the reader to
 // choose, since the site's HTTPS may only be down.
-std::string first_page(SystemLoop& loop, const Arguments& arguments, const std::string& url) {
+std::string notice_for(SystemLoop& loop, const Arguments& arguments, const std::string& url) {
   constexpr std::string_view kScheme = "https://";
   constexpr int kHttpsPort = 443;
-  if (!lower_case(url).starts_with(kScheme)) return url;
+  if (!lower_case(url).starts_with(kScheme)) return "";
   std::string rest = url.substr(kScheme.size());
   const std::size_t path = std::min(rest.find_first_of("/?#"), rest.size());
   if (const std::string port = fmt::format(":{}", kHttpsPort); rest.substr(0, path).ends_with(port))
     rest.erase(path - port.size(), port.size());
-  if (rest.substr(0, rest.find_first_of("/?#")).find(':') != std::string::npos) return url;
+  if (rest.substr(0, rest.find_first_of("/?#")).find(':') != std::string::npos) return "";
   Json request = address_request("check", {.value = url.substr(0, url.find_first_of("?#"))});
   request["port"] = kHttpsPort;
   const Json answer = Question(loop, arguments["state"].path(), request).await(loop);
-  if (answer.value("error", "") != describe(Fault::kRefused).name) return url;
+  if (answer.value("error", "") != describe(Fault::kRefused).name) return "";
   log::warning(
       "this site takes no HTTPS; give http:// in place of https://, which is as safe here");
   const std::string body =
@@ -42,20 +41,22 @@ std::string first_page(SystemLoop& loop, const Arguments& arguments, const std::
           "Few sites here have it. The connection is encrypted all the way without it, and "
           "the address proves whose site it is. Try:") +
       fmt::format("<p><a href=\"http://{0}\"><code>http://{0}</code></a></p>\n", escaped(rest));
-  return "data:text/html," + percent_encoded(html_page("This site takes no HTTPS", body));
+  return html_page("This site takes no HTTPS", body);
 }
 
 // It ends by itself once no window uses it, so closing the one that started it cuts off no other.
 // Two windows may start one at once, and one may be ending, so a start that fails is tried again.
 class OwnClient {
  public:
-  explicit OwnClient(const Arguments& arguments) : arguments_(arguments) {}
+  OwnClient(const Scheduler& clock, const Arguments& arguments)
+      : clock_(clock), arguments_(arguments) {}
 
   void start() {
     if (process_ && !process_->exit_status()) return;
-    if (process_ && process_->exit_status() != 0 && ++failures_ >= kMostFailures) {
-      throw Error("the client could not start");
-    }
+    if (process_ && process_->exit_status() != 0) ++failures_;
+    process_.reset();
+    if (clock_.now() > started_at_ + kFailuresLast) failures_ = 0;
+    if (failures_ >= kMostFailures) throw Error("the client could not start");
     if (was_indirect(arguments_["state"].path())) {
       throw Error(
           "this client last had a proxy, bridges, a list of ports or a source, and a new one would "
@@ -67,12 +68,16 @@ class OwnClient {
     process_.emplace(std::vector<std::string>{
         "client", "--state", arguments_["state"].path().string(), "--network", network.string(),
         "--socks=off", "--http=off", "--until-unused", "--log-level=warning"});
+    started_at_ = clock_.now();
   }
 
  private:
   static constexpr int kMostFailures = 3;
+  static constexpr Duration kFailuresLast = 1min;
 
+  const Scheduler& clock_;
   const Arguments& arguments_;
+  Time started_at_;
   std::optional<DetachedCommand> process_;
   int failures_ = 0;
 };
@@ -89,12 +94,20 @@ void open_site(const Arguments& arguments, const launcher::SiteUrl& url) {
   Door door(loop, arguments["state"].path(), Door::Kind::kHttpProxy, url.name);
   const auto proxy = browser.listen(
       [&](std::unique_ptr<Socket> socket) { door.admit(pipe_of(std::move(socket))); });
-  OwnClient own_client(arguments);
+  OwnClient own_client(loop, arguments);
   while (!door.await_client()) own_client.start();
-  const std::string first = first_page(loop, arguments, url.text);
+  // One of ours would keep the user's own client from starting again.
+  door.on_no_client = [&] {
+    try {
+      if (door.had_client_on_demand()) own_client.start();
+    } catch (const std::runtime_error& error) {
+      log::debug("{}", error.what());
+    }
+  };
+  const std::string notice = notice_for(loop, arguments, url.text);
   // A browser takes as long to start as a first visit does.
-  if (first == url.text) door.meet_ahead(url.host, url.port);
-  browser.run(proxy->endpoint(), {url.text, first}, shows_browsers_errors(arguments));
+  if (notice.empty()) door.meet_ahead(url.host, url.port);
+  browser.run(proxy->endpoint(), {url.text, notice}, shows_browsers_errors(arguments));
 }
 
 // What the start page asks of the client, which it keeps running. Nothing passes through its door.
@@ -104,7 +117,7 @@ class Launcher {
       : loop_(loop),
         arguments_(arguments),
         door_(loop, arguments["state"].path(), Door::Kind::kHttpProxy),
-        own_client_(arguments) {
+        own_client_(loop, arguments) {
     while (!door_.await_client()) own_client_.start();
   }
 
@@ -129,6 +142,9 @@ class Launcher {
     using launcher::Joining;
     const Json status = ask_client({{"command", "status"}});
     if (status.value("error", "") == "not_running") {
+      if (!door_.had_client_on_demand())
+        return {.trouble =
+                    "your client has stopped; start it again, or open a site to get another"};
       own_client_.start();
       return {};
     }
@@ -188,7 +204,7 @@ int open_start_page(const Arguments& arguments) {
   const auto proxy =
       browser.listen([&](std::unique_ptr<Socket> socket) { server.admit(std::move(socket)); });
   const std::string url(StartPage::kUrl);
-  browser.run(proxy->endpoint(), {url, url}, shows_browsers_errors(arguments));
+  browser.run(proxy->endpoint(), {url}, shows_browsers_errors(arguments));
   return launcher ? 0 : 1;
 }
 

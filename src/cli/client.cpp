@@ -104,7 +104,7 @@ int run_client(const Arguments& arguments) {
   const Task stop = [&] { daemon.loop().stop(); };
   Timer unused(daemon.loop());
   if (ends_unused) unused.start(kLongestUnused, stop);
-  answer_doors(daemon.control(), daemon.loop(), client, [&](std::size_t open) {
+  answer_doors(daemon.control(), daemon.loop(), client, ends_unused, [&](std::size_t open) {
     ends_unused&& open == 0 ? unused.start(0s, stop) : unused.stop();
   });
   std::list<Proxy> proxies;

@@ -78,7 +78,7 @@ struct Terms {
 
 // Nothing if the name is unknown. `site` is given if the door was open before, at another client.
 std::optional<Terms> browser_terms(const KnownNames& all, const std::optional<NameParts>& name,
-                                   std::optional<ServiceKey> site) {
+                                   std::optional<ServiceKey> site, const Digest& secret) {
   if (name && !site) site = all.resolve(*name);
   if (name && !site) return std::nullopt;
   const auto is_known = [name](const NameParts& wanted) {
@@ -89,9 +89,7 @@ std::optional<Terms> browser_terms(const KnownNames& all, const std::optional<Na
         return is_known(wanted) ? all.resolve(wanted) : std::nullopt;
       },
       [=](const NameParts& wanted) { return is_known(wanted) ? all.wait(wanted) : nullptr; }};
-  const auto dialect = [site, secret = Random().draw<Digest>()] {
-    return std::make_unique<HttpProxy>(site, secret);
-  };
+  const auto dialect = [site, secret] { return std::make_unique<HttpProxy>(site, secret); };
   return Terms{dialect, same_list, site};
 }
 
@@ -113,8 +111,9 @@ struct EarlyMeeting {
 // By the place at which each door listens.
 using EarlyMeetings = std::map<std::string, std::weak_ptr<EarlyMeeting>>;
 
+// `answer` is what else the door is told.
 void open_door(Loop& loop, Client& client, const Terms& terms, const Reply& reply,
-               EarlyMeetings& meetings) {
+               EarlyMeetings& meetings, Json answer = {}) {
   // Its control connection and its listener.
   const auto files = std::make_shared<std::array<OpenFiles::Lease, 2>>(
       std::array{client.files().take(), client.files().take()});
@@ -133,19 +132,20 @@ void open_door(Loop& loop, Client& client, const Terms& terms, const Reply& repl
   meetings[door->endpoint().to_string()] = meeting;
   reply.on_hangup([door, files, meeting] {});
   const auto [lowest, highest] = wire::door_versions();
-  Json answer{{"listen", door->endpoint().to_string()}, {"versions", {lowest, highest}}};
+  answer["listen"] = door->endpoint().to_string();
+  answer["versions"] = {lowest, highest};
   if (terms.site) answer["address"] = format_address(*terms.site);
   reply.send(answer);
 }
 
 }  // namespace
 
-void answer_doors(ControlServer& control, Loop& loop, Client& client,
+void answer_doors(ControlServer& control, Loop& loop, Client& client, bool ends_unused,
                   std::function<void(std::size_t)> on_count) {
   const auto count = [open = std::make_shared<std::size_t>(),
                       on_count = std::move(on_count)](int change) { on_count(*open += change); };
   const auto meetings = std::make_shared<EarlyMeetings>();
-  const auto on_door = [&, count, meetings](const Json& request, const Reply& reply) {
+  const auto on_door = [&, count, meetings, ends_unused](const Json& request, const Reply& reply) {
     count(1);
     reply.on_hangup([count] { count(-1); });
     if (request.value("streams", false)) {
@@ -155,14 +155,18 @@ void answer_doors(ControlServer& control, Loop& loop, Client& client,
     const auto name = parse_name(request.value("name", ""));
     std::optional<ServiceKey> site;
     if (request.contains("address")) site = require_address(request.value("address", ""));
-    const Task open = [&, name, site, reply, meetings] {
-      const auto terms = browser_terms(client.names(), name, site);
+    // The door brings it back to the next client, since its browser's cookies outlast this one.
+    const std::string secret = request.value("secret", to_hex(Random().draw<Digest>().bytes));
+    const Task open = [&, name, site, reply, meetings, secret, ends_unused] {
+      const auto terms =
+          browser_terms(client.names(), name, site, hash("browser secret", {bytes_of(secret)}));
       if (!terms) return reply.send(failure_json({Fault::kUnknownName}));
-      open_door(loop, client, *terms, reply, *meetings);
+      open_door(loop, client, *terms, reply, *meetings,
+                {{"secret", secret}, {"until_unused", ends_unused}});
     };
     site ? open() : once_known(client.names(), request.value("name", ""), reply, open);
   };
-  control.handle("door", {"streams", "name", "address"}, on_door);
+  control.handle("door", {"streams", "name", "address", "secret"}, on_door);
   const auto on_meet = [&client, meetings](const Json& request, const Reply& reply) {
     const auto found = meetings->find(request.value("door", ""));
     const auto meeting = found != meetings->end() ? found->second.lock() : nullptr;

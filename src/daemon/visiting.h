@@ -19,7 +19,7 @@ void answer_keys(ControlServer& control, Keyring& keyring);
 // Gives the client those names, and answers "name-add" and the like, and "resolve".
 void answer_names(ControlServer& control, Client& client, NameStore& store, ListFollower& lists);
 // See door/door.h. `on_count` is told how many are open, whenever that changes.
-void answer_doors(ControlServer& control, Loop& loop, Client& client,
+void answer_doors(ControlServer& control, Loop& loop, Client& client, bool ends_unused,
                   std::function<void(std::size_t)> on_count);
 
 // {"error", "message", "advice"}, with "retry_after" in seconds when busy.

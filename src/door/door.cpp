@@ -170,6 +170,7 @@ void Door::ask() {
   Json request{{"command", "door"}, {"streams", kind_ == Kind::kStreams}};
   if (!name_.empty()) request["name"] = name_;
   if (!first_address_.empty()) request["address"] = first_address_;
+  if (!browser_secret_.empty()) request["secret"] = browser_secret_;
   question_.emplace(loop_, state_, request, kPatienceForList).on_answer =
       [this](const Json& answer) { answered(answer); };
 }
@@ -179,6 +180,7 @@ void Door::answered(const Json& answer) {
   if (error == "unknown_command") throw UsageError(state_.string() + " is not a client's folder");
   if (error == describe(Fault::kUnknownName).name) throw Error(answer.value("message", ""));
   first_address_ = answer.value("address", first_address_);
+  browser_secret_ = answer.value("secret", browser_secret_);
   endpoint_ = Endpoint::parse(answer.value("listen", ""));
   if (endpoint_ && kind_ == Kind::kStreams) version_ = choose_version(answer);
   if (std::exchange(awaited_, false)) {
@@ -186,7 +188,12 @@ void Door::answered(const Json& answer) {
     if (endpoint_ && !loop_.seen_listening(*endpoint_)) throw Error(std::string(kOutOfReach));
     loop_.stop();
   }
-  if (!endpoint_) return question_->ask_again();
+  if (!endpoint_) {
+    question_->ask_again();
+    if (error == "not_running") on_no_client();
+    return;
+  }
+  had_client_on_demand_ = answer.value("until_unused", false);
   // Another user may now take its port, so nothing more is sent there.
   question_->when_hung_up([this] { ask(); });
   for (Passage& passage : passages_) passage.dial();

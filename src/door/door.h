@@ -45,6 +45,11 @@ class Door {
   // For when the applications have ended: see Pump::wind_up.
   Outflow wind_up();
 
+  // Whether its last client ran only for doors, so that nobody else will start another.
+  bool had_client_on_demand() const { return had_client_on_demand_; }
+
+  // Again and again, while no client runs.
+  Callback<> on_no_client;
   // For each application: nothing after a clean end of both directions, and otherwise why not.
   Callback<const std::optional<std::string>&> on_ended;
   // Whether that may name the address to which a service has moved.
@@ -61,6 +66,9 @@ class Door {
   const std::string name_;
   // Where that led when the door first opened.
   std::string first_address_;
+  // From the first client, for each later one: see BrowserHeaders.
+  std::string browser_secret_;
+  bool had_client_on_demand_ = false;
   OpenFiles& files_;
   Timer refusal_;
   std::optional<Question> question_;

@@ -58,7 +58,7 @@ std::string joining_page(const Joining& joining) {
       200,
       html_page(kSteps.at(joining.step), body,
                 "<style>html body,html h1,p{font-size:1rem;margin:0;padding:0}</style>\n"),
-      joining.step == Joining::kReady ? "" : "Refresh: 1\r\n");
+      joining.step == Joining::kReady ? "Refresh: 5\r\n" : "Refresh: 1\r\n");
 }
 
 }  // namespace

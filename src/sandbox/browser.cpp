@@ -183,7 +183,7 @@ void Browser::run(const Endpoint& proxy, const Pages& pages, bool shows_its_erro
   Child::Options options = profile.launch({.program = program_,
                                            .proxy = proxy,
                                            .url = pages.url,
-                                           .first_page = pages.first,
+                                           .notice = pages.notice,
                                            .is_confined = is_confined()});
   if (!shows_its_errors) options.prepare = [] { discard_output(STDERR_FILENO); };
   std::optional<Child> browser;
@@ -211,7 +211,13 @@ struct DetachedCommand::Running : Child {
 };
 
 DetachedCommand::DetachedCommand(std::vector<std::string> words) {
-  words.insert(words.begin(), std::filesystem::read_symlink("/proc/self/exe"));
+  // The link ends so once an upgrade has replaced the file.
+  constexpr std::string_view kReplaced = " (deleted)";
+  std::string program = std::filesystem::read_symlink("/proc/self/exe");
+  if (program.ends_with(kReplaced)) program.resize(program.size() - kReplaced.size());
+  if (access(program.c_str(), X_OK) != 0)
+    throw Error("this program has been removed or moved; close this window, and start it again");
+  words.insert(words.begin(), program);
   running_ = std::make_unique<Running>(
       Child::Options{.command = std::move(words), .kind = Child::Kind::kDetached});
 }

@@ -16,7 +16,8 @@ class Browser {
   struct Pages {
     // The site that it trusts as it would HTTPS.
     std::string url;
-    std::string first;
+    // A whole page to show in its place, if any.
+    std::string notice;
   };
 
   // The process must have one thread. Throws Error.

@@ -8,6 +8,7 @@
 #include "crypto/address.h"
 #include "crypto/base64.h"
 #include "crypto/text.h"
+#include "http/percent.h"
 #include "system/this_process.h"
 
 namespace lh {
@@ -232,6 +233,15 @@ std::vector<std::string> firefox_flags(const BrowserSetup& setup, const Site& si
   return {"--no-remote", "--profile", setup.profile_inside.string()};
 }
 
+// Firefox opens no data: URL from its command line, and an unconfined Chromium no file.
+std::string first_page(const BrowserSetup& setup, bool firefox) {
+  if (setup.notice.empty()) return setup.url;
+  if (!firefox) return "data:text/html," + percent_encoded(setup.notice);
+  constexpr std::string_view kName = "notice.html";
+  replace_file(setup.profile / kName, bytes_of(setup.notice));
+  return (setup.profile_inside / kName).string();
+}
+
 }  // namespace
 
 std::optional<BrowserKind> kind_of_browser(const Path& program) {
@@ -247,7 +257,7 @@ std::vector<std::string> prepare_browser(const BrowserSetup& setup) {
       (firefox ? firefox_flags : chromium_flags)(setup, site_of(setup.url));
   command.insert(command.begin(), setup.program.string());
   command.insert(command.end(), setup.flags.begin(), setup.flags.end());
-  command.push_back(setup.first_page);
+  command.push_back(first_page(setup, firefox));
   return command;
 }
 

@@ -17,7 +17,8 @@ struct BrowserSetup {
   Endpoint proxy;
   // The site that it trusts as it would HTTPS.
   std::string url;
-  std::string first_page;
+  // A whole page to show in its place, if any.
+  std::string notice;
   // If not, the settings also keep it from asking the system or other programs to send for it.
   bool is_confined = false;
   // This system's own flags for that kind of browser.

@@ -2,6 +2,7 @@
 //   stand_in get PORT URL                       asks the HTTP proxy at that port
 //   stand_in dial NETWORK STATE ADDRESS [KEY]   reads port 80 to its end, through the DLL
 //   stand_in transport LINE...                  says those lines, and runs until its input ends
+//   stand_in end-session                        tells `browse` that its user is signing out
 // Named firefox.exe or chrome.exe, it notes its flags and its first page in the file $NOTE.
 #include <fcntl.h>
 #include <io.h>
@@ -126,6 +127,9 @@ int wmain(int argc, wchar_t** argv) {
   for (int at = 0; at < argc; ++at) words[at] = narrow(argv[at]);
   if (words.at(1) == "dial") return dial(words);
   if (words.at(1) == "transport") return transport(words);
+  if (words.at(1) == "end-session")
+    return static_cast<int>(
+        SendMessageW(FindWindowW(L"Lanternhouse", nullptr), WM_ENDSESSION, 1, 0));
   if (words.at(1) != "get") return browse(words);
   put(get(std::stoi(words.at(2)), words.at(3)));
   return 0;

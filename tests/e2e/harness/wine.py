@@ -41,7 +41,7 @@ class WindowsClient(Client):
 class Wine:
     """A Windows of its own, which ends with the Lab."""
 
-    def __init__(self, lab: Lab) -> None:
+    def __init__(self, lab: Lab, has_windows: bool = False) -> None:
         if "sanitized" in BINARY.parent.name or not shutil.which("wine"):
             pytest.skip("the program for Windows is tested under wine, and has no sanitizers")
         self.program = BUILT / "lanternhouse.exe"
@@ -55,6 +55,12 @@ class Wine:
             "DISPLAY": "",
         }
         quiet: dict[str, Any] = {"env": os.environ | self.env, "stderr": subprocess.DEVNULL}
+        if has_windows:
+            # This lets a program have a window with no display, from the next start of the server.
+            driver = [r"HKCU\Software\Wine\Drivers", "/v", "Graphics", "/d", "null", "/f"]
+            subprocess.run([*WINE, "reg", "add", *driver], check=True, **quiet)
+            subprocess.run(["wineserver", "--kill"], **quiet)
+            subprocess.run(["wineserver", "--wait"], **quiet)
         # Started apart, so that none of its services holds a command's output open.
         subprocess.run(["wineserver", "--persistent"], check=True, **quiet)
         lab.callback(shutil.rmtree, self.prefix, ignore_errors=True)

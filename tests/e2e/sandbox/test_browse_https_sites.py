@@ -7,7 +7,7 @@ import time
 from urllib.parse import unquote
 
 import pytest
-from harness import BINARY, PATIENCE, run
+from harness import BINARY, PATIENCE, eventually, run
 from harness.known import known_issue, promised
 
 PLAIN_HEAD = b"HTTP/1.1 200 OK\nContent-Type: text/html\n\n"
@@ -103,9 +103,23 @@ def test_https_to_a_site_without_it_opens_a_page_that_points_to_http(lab, networ
         run("browse", *words)
         return address, unquote(browser.with_suffix(".words").read_text().split()[-1])
 
-    browser = wrapper(lab, "firefox", 'echo "$@" > "$0.words"')
+    browser = wrapper(lab, "chromium", 'echo "$@" > "$0.words"')
     for typed in "", ":443":
         address, page = opened(80, typed)
         assert page.startswith("data:text/html,") and f'href="http://{address}/a?b"' in page
     address, page = opened(443)
     assert page == f"https://{address}/a?b"
+
+
+@pytest.mark.skipif(not shutil.which("firefox-esr"), reason="Firefox is not installed")
+def test_firefox_shows_the_page_that_points_to_http(lab, network, client):
+    """A script that is added to the page follows its link."""
+    backend = lab.site({"/": b"hello"})
+    url = f"https://{lab.host(network, {80: backend}).address}/"
+    text = """for page; do :; done
+        echo '<script>document.links[0].click()</script>' >> "$page"
+        exec firefox-esr --headless "$@"
+    """
+    words = [BINARY, "browse", "--state", client.state, "--browser", wrapper(lab, "firefox", text)]
+    lab.callback(lab.enter_context(subprocess.Popen([*words, url])).terminate)
+    eventually(lambda: backend.connections, "a visit by the link", 3 * PATIENCE)

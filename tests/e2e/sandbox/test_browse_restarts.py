@@ -74,8 +74,9 @@ def pay_through_a_restart(lab, network, shop, name, how, flags=""):
 
 @pytest.mark.parametrize("name", BROWSERS)
 def test_a_form_is_in_doubt_when_the_client_is_killed(lab, network, name):
-    outcome, _ = pay_through_a_restart(lab, network, Shop(lab, SMALL), name, "kill")
+    outcome, head = pay_through_a_restart(lab, network, Shop(lab, SMALL), name, "kill")
     assert outcome == "in_doubt"
+    assert "Cookie: __Host-session=1" in head, "the sign-in has not lasted"
 
 
 @pytest.mark.parametrize("name, how", [("chromium", "kill"), ("firefox-esr", "stop")])

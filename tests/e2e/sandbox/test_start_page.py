@@ -19,14 +19,14 @@ pytestmark = [
 ]
 
 
-def launch(lab, *flags, prefix=()):
+def launch(lab, *flags, prefix=(), program=BINARY):
     windows = Windows(lab)
     memory = Path(lab.enter_context(tempfile.TemporaryDirectory()))
     # A site's window outlives the start page's, and erases its own profile once it is closed.
     lab.callback(eventually, lambda: not any(memory.glob("lanternhouse-*")), "every profile to go")
     env = os.environ | {"XDG_RUNTIME_DIR": str(memory)}
     lab.enter_context(
-        running(*prefix, BINARY, "browse", "--browser", windows.program, *flags, env=env)
+        running(*prefix, program, "browse", "--browser", windows.program, *flags, env=env)
     )
     return windows
 
@@ -67,6 +67,46 @@ def test_the_page_starts_another_client_if_its_own_is_killed(lab, network):
     os.kill(first, signal.SIGKILL)
     page.open("http://lanternhouse.localhost/")
     eventually(lambda: ask("status", state).get("pid", first) != first, "another client")
+
+
+def test_a_window_replaces_a_client_that_browse_started(lab, network):
+    host = lab.host(network, {80: lab.site({"/": b"hello", "/again": b"again"})})
+    state = lab.folder("client")
+    site = launch(lab, "--state", state, "--network", network.file, host.address).next()
+    eventually(lambda: site.text() == "hello")
+    for _ in range(2):
+        first = ask("status", state)["pid"]
+        os.kill(first, signal.SIGKILL)
+        eventually(lambda: ask("status", state).get("pid", first) != first, "another client")
+    site.open(f"http://{host.address}/again")
+    assert site.text() == "again"
+
+
+def test_the_page_says_that_the_users_own_client_has_stopped_and_lets_it_return(lab, network):
+    client = lab.client(network)
+    page = launch(lab, "--state", client.state, "--network", network.file).next()
+    eventually(lambda: "Ready." in page.text())
+    client.stop()
+    eventually(lambda: "client has stopped" in page.text())
+    client.start()
+    client.wait_until_ready()
+    eventually(lambda: "Ready." in page.text())
+
+
+def test_the_page_opens_a_site_after_an_upgrade(lab, network, client):
+    host = lab.host(network, {80: lab.site({"/": b"hello"})})
+    installed = Path(shutil.copy(BINARY, lab.folder("bin")))
+    windows = launch(lab, "--state", client.state, program=installed)
+    page = windows.next()
+    page.await_focus("address")
+    installed.unlink()
+    page.type(host.address)
+    page.press("Enter")
+    eventually(lambda: "has been removed" in page.text())
+    installed.symlink_to(BINARY)
+    page.click("button")
+    site = windows.next()
+    eventually(lambda: site.text() == "hello")
 
 
 def test_a_user_with_no_terminal_sees_failures(lab):

@@ -1,6 +1,7 @@
 """The visitor for Windows, under wine, on a network of Linux nodes."""
 
 import os
+import queue
 import re
 import shutil
 import socket
@@ -15,7 +16,7 @@ from harness import Lab, SocksError, echo, eventually, read_all, read_exactly, r
 from harness.drops import start
 from harness.guides import Guide
 from harness.machines import Machine
-from harness.program import ROOT
+from harness.program import PATIENCE, ROOT
 from harness.servers import running
 from harness.wine import BUILT, Wine, dos
 
@@ -251,9 +252,40 @@ def test_browse_warns_and_leaves_no_profile(wine, lab, network, name, vendor, se
     eventually(lambda: "no daemon" in wine.run("status", *words[-2:], status=None))
 
     policy = rf"HKLM\Software\Policies\{vendor}"
-    wine.call("reg", "add", policy, "/v", "ProxyMode", "/d", "system", "/f")
-    assert "has set a policy" in wine.run(*words, status=1)
-    wine.call("reg", "delete", policy, "/f")
+    for refused in "ProxyMode", "OnFileAttachedEnterpriseConnector":
+        wine.call("reg", "add", policy, "/v", refused, "/d", "system", "/f")
+        said = wine.run(*words, status=None, NOTE=dos(folder / "note"))
+        wine.call("reg", "delete", policy, "/f")
+        assert "has set a policy" in said
+    if name == "firefox":
+        (added := folder / "defaults/pref").mkdir(parents=True)
+        (added / "autoconfig.js").touch()
+        assert "autoconfig.js" in wine.run(*words, status=1)
+
+
+@pytest.mark.parametrize("end", ["closed", "signed out"])
+def test_a_profile_goes_with_its_read_only_files(wine, lab, network, end):
+    wine = Wine(lab, has_windows=True) if end == "signed out" else wine
+
+    def profiles():
+        return list(wine.prefix.glob("drive_c/**/lanternhouse-browser-*"))
+
+    def site(stream):
+        stream.recv(9999)
+        (profiles()[0] / "download.pdf").touch(0o400)
+        if end == "signed out":
+            wine.call(STAND_IN, "end-session")
+            left.put(profiles())
+        stream.sendall(b"HTTP/1.0 200 OK\r\n\r\n")
+
+    left = queue.Queue()
+    folder = lab.folder("browser")
+    shutil.copy(BUILT / "lanternhouse.dll", folder)
+    words = ["browse", lab.host(network, {80: lab.backend(site)}).address]
+    words += ["--browser", dos(shutil.copy(STAND_IN, folder / "firefox.exe"))]
+    words += ["--network", dos(network.file), "--state", dos(folder / "state")]
+    wine.run(*words, NOTE=dos(folder / "note"))
+    assert not (profiles() if end == "closed" else left.get(timeout=PATIENCE))
 
 
 def test_the_zip_alone_opens_the_start_page_and_leaves_a_tip(wine, lab, network):
