@@ -81,21 +81,29 @@ bool rules_process_ids() {
   return geteuid() == 0 && FileDescriptor(ioctl(ids.get(), NS_GET_USERNS));
 }
 
-// Signals the other processes in the caller's network namespace. False if there is none. The
-// working folder must be a /proc.
+// A process can make namespaces of its own, but only below the users that it has.
+bool is_within(const FileDescriptor& process, const struct stat& users) {
+  FileDescriptor theirs(openat(process.get(), "ns/user", O_CLOEXEC));
+  for (struct stat each{}; fstat(theirs.get(), &each) == 0;) {
+    if (each.st_ino == users.st_ino) return true;
+    theirs = FileDescriptor(ioctl(theirs.get(), NS_GET_PARENT));
+  }
+  return false;
+}
+
+// Signals the other processes in the caller's user namespace, or below it. False if there is none.
+// The working folder must be a /proc.
 bool signal_neighbours(int number) {
   std::error_code error;
   const Path self = std::filesystem::read_symlink("self", error);
   struct stat own {};
-  if (error || stat("self/ns/net", &own) != 0) return false;
+  if (error || stat("self/ns/user", &own) != 0) return false;
   bool found = false;
   for (const auto& entry : std::filesystem::directory_iterator(".", error)) {
     if (entry.path().filename() == self) continue;
     // The folder stands for the process, whose id may go to another at any moment.
     const FileDescriptor process(open(entry.path().c_str(), O_DIRECTORY | O_NOFOLLOW));
-    struct stat network {};
-    if (fstatat(process.get(), "ns/net", &network, 0) != 0 || network.st_ino != own.st_ino)
-      continue;
+    if (!is_within(process, own)) continue;
     if (syscall(SYS_pidfd_send_signal, process.get(), number, nullptr, 0) == 0) found = true;
   }
   return found;
