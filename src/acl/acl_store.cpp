@@ -63,13 +63,14 @@ void AclStore::configure(StoredService& found, bool on_trial) {
     record_->set_service(found.identity->key());
     record_->restore(copied);
     for (const std::uint32_t host : met) record_->note_hearsay(host);
+    for (const NamedClient& client : found.refused) record_->restore_refusal(client);
   }
   record_->set_generation(found.identity->terms().generation, scheduler_.wall());
   if (restores && !state_.empty()) record_->drop_doubted_except(found.revoked);
   // `add` is a command, and allows the keys that the last one lacked. No file does.
   if (const auto& before = record_->setting(); before && !found.configured && !on_trial) {
     for (const DhPublic& key : setting_) {
-      if (std::ranges::count(*before, key) == 0) record_->allow(key);
+      if (std::ranges::count(*before, key) == 0) lift(key);
     }
   }
   review();
@@ -93,8 +94,10 @@ void AclStore::take_place() {
 }
 
 void AclStore::review() {
+  ClientKeys struck;
   if (record_->has_list()) {
     follow_lists();
+    struck = record_->struck();
     for (const auto& [client, key] : GuestList(list_.allowed())) {
       if (std::ranges::count(record_->struck(), key) == 0) continue;
       log::warning(
@@ -106,7 +109,33 @@ void AclStore::review() {
     follow_lists();
   }
   store();
+  note_refusals(struck);
   on_change();
+}
+
+void AclStore::note_refusals(const ClientKeys& struck) {
+  if (!record_file_ || on_trial_) return;
+  for (const DhPublic& key : struck) {
+    if (std::ranges::count(refused_, key) > 0) continue;
+    refused_.push_back(key);
+    const DiskDone tried = [this, key](const auto& /*failure*/) {
+      if (!record_file_->saved.failure() || std::ranges::count(refused_, key) == 0) return;
+      run_on_disk(
+          scheduler_, [file = refusal_file(state_, service_, key)] { (void)create_file(file, {}); },
+          [](const auto& /*failure*/) {});
+    };
+    run_on_disk(
+        scheduler_, [] {}, lifetime_.guard(tried));
+  }
+}
+
+void AclStore::lift(const DhPublic& key) {
+  record_->allow(key);
+  std::erase(refused_, key);
+  if (!record_file_) return;
+  run_on_disk(
+      scheduler_, [file = refusal_file(state_, service_, key)] { remove_file(file); },
+      [](const auto& /*failure*/) {});
 }
 
 void AclStore::follow_lists() {
@@ -180,7 +209,7 @@ void AclStore::admit(const NamedClient& client, const DiskDone& done) {
   };
   list_.allow(client.name, client.key, [=, this](const auto& failure) {
     if (failure) return done(failure);
-    record_->allow(client.key);
+    lift(client.key);
     review();
     when_stored(stored);
   });
@@ -206,6 +235,7 @@ DhPublic AclStore::revoke(const std::string& client, const DiskDone& done) {
   record_->revoke({client, *key}, scheduler_.wall(), random_);
   // First, or a crash could leave a list that lacks the client, and no revocation.
   store();
+  note_refusals({*key});
   const DiskDone unlisted = [=, this](const auto& failure) {
     failure ? done(failure) : when_stored(stored);
   };

@@ -55,6 +55,8 @@ class AclStore {
   void take_edit(const GuestFile& edit);
   void follow_lists();
   void store();
+  void lift(const DhPublic& key);
+  void note_refusals(const ClientKeys& struck);
   void when_stored(const DiskDone& done);
 
   Scheduler& scheduler_;
@@ -70,6 +72,8 @@ class AclStore {
   // The record is read when the service first has a list. From then on, memory has the newer one.
   bool restored_ = false;
   std::uint64_t reviewed_ = 0;
+  // Those whom it has shut out, and not let in since.
+  ClientKeys refused_;
   // Calls of `when_stored` that have had no answer.
   std::size_t waiting_ = 0;
   std::unique_ptr<File> record_file_, revoked_file_, hosts_file_;

@@ -71,6 +71,12 @@ void ClientRecord::restore(ClientDecisions stored, const Revocations::List& copi
   ++version_;
 }
 
+void ClientRecord::restore_refusal(const NamedClient& client) {
+  if (!is_in(kept_.struck, client.key)) kept_.struck.push_back(client.key);
+  if (!is_in(kept_.unfinished, client)) kept_.unfinished.push_back(client);
+  ++version_;
+}
+
 void ClientRecord::set_service(const ServiceKey& service) {
   const Digest digest = hash("service of hosts", {service.bytes});
   if (std::exchange(kept_.service, digest) == digest) return;

@@ -71,6 +71,8 @@ class ClientRecord final : public SharedRecord {
   void set_mode(const Readers& clients);
   // `copied` is from NAME.revoked, which a backup or another host may have supplied.
   void restore(ClientDecisions stored, const Revocations::List& copied);
+  // An earlier run shut the client out, and may have lost the revocation. `revoke` can be repeated.
+  void restore_refusal(const NamedClient& client);
   void set_service(const ServiceKey& service);
   void restore(const StoredHosts& copied);
   // A thief may have had the earlier keys, and forged stamps with them.

@@ -60,6 +60,13 @@ void read_clients(const Path& state, StoredServices& services) {
     one.revoked = load_revocations(service_file(state, one.config.name, ".revoked"));
     one.hosts = load_hosts(service_file(state, one.config.name, ".hosts"));
     one.decisions = load_decisions(decisions_file(state, one.config.name));
+    one.refused.clear();
+    for (const auto& [name, key] : one.named.value_or(GuestFile()).guests)
+      one.refused.push_back({name, key});
+    std::ranges::copy(named_by_key(*one.config.clients), std::back_inserter(one.refused));
+    std::erase_if(one.refused, [&](const NamedClient& client) {
+      return !read_file(refusal_file(state, one.config.name, client.key));
+    });
   }
 }
 
@@ -103,6 +110,11 @@ void store_keys(const Path& state, StoredServices& services) {
 
 Path decisions_file(const Path& state, const std::string& name) {
   return state / (name + ".listed");
+}
+
+Path refusal_file(const Path& state, const std::string& name, const DhPublic& client) {
+  const Digest digest = hash("refused client", {client.bytes});
+  return state / (name + ".refused-" + to_hex(ByteSpan(digest.bytes).first(16)));
 }
 
 Secret host_id(const Path& state, Random& random) {

@@ -19,6 +19,8 @@ struct StoredService {
   Revocations::List revoked;
   StoredHosts hosts;
   ClientDecisions decisions;
+  // Those of its lists that have a `refusal_file`.
+  NamedClients refused;
 };
 using StoredServices = std::vector<StoredService>;
 
@@ -31,6 +33,10 @@ void store_keys(const Path& state, StoredServices& services);
 // It is outside `keys/`, since it tells of this host's own lists: a host that got a copy would miss
 // each client that it does not list itself.
 Path decisions_file(const Path& state, const std::string& name);
+
+// An empty file, which a full disk allows. It says that the client was revoked, and that the record
+// could not be stored.
+Path refusal_file(const Path& state, const std::string& name, const DhPublic& client);
 
 // From STATE/host-id, which is made if it is missing. If the disk refuses, it is one that lasts for
 // this run only.

@@ -276,7 +276,11 @@ void Membership::take(const wire::Knock& knock) {
   // With no points it only announces its sender, which will knock again.
   if (!knock.from.points.empty()) {
     const Instance& entry = knock.from;
-    is_news |= learn(entry);
+    const auto known = siblings_.find(entry.id);
+    // Its entry is dropped soon, and one new descriptor will do for both.
+    const bool is_leaving_spare =
+        known != siblings_.end() && is_spare(known->second) && is_leaving(entry.priority);
+    is_news |= learn(entry) && !is_leaving_spare;
     Sibling& sibling = siblings_.at(entry.id);
     note_alive(sibling);
     sibling.unpublished |= is_news;
@@ -364,6 +368,7 @@ void Membership::note_silent(InstanceId id, std::uint32_t version, WallTime now)
   const auto found = siblings_.find(id);
   if (found == siblings_.end() || found->second.entry.version != version) return;
   Sibling& sibling = found->second;
+  const bool was_spare = is_spare(sibling);
   sibling.liveness = Liveness::kSilent;
   sibling.serving = sibling.publishing = false;
   const auto succeeds_it = [&](const InstanceId& run, const wire::Priority& priority) {
@@ -388,7 +393,8 @@ void Membership::note_silent(InstanceId id, std::uint32_t version, WallTime now)
     if (starting_ && !replaces_ && id.host == self_.id.host) choose_rank();
   } else if (!sibling.entry.expires) {
     sibling.entry.expires = expiry_from(now);
-    changed_ = true;
+    // Visitors try a spare last as it is.
+    changed_ |= !was_spare;
   }
   decide();
 }
@@ -416,6 +422,11 @@ bool Membership::shares_with(const Sibling& sibling) const {
 bool Membership::outranked_by(const Sibling& sibling) const {
   return !shares_with(sibling) &&
          std::tie(sibling.priority, sibling.entry.id) > std::tie(self_.priority, self_.id);
+}
+
+bool Membership::is_spare(const Sibling& sibling) const {
+  return role_ == Role::kServing && listed_ && !sibling.serving &&
+         sibling.entry.id.host != self_.id.host && !shares_with(sibling) && !outranked_by(sibling);
 }
 
 const Sibling* Membership::leader() const {

@@ -137,6 +137,8 @@ class Membership {
   // Loops always do. They have one backend, though they learn of its health at different moments.
   bool shares_with(const Sibling& sibling) const;
   bool outranked_by(const Sibling& sibling) const;
+  // It is another host's, and stands by while this one serves. No visitor waits for news of it.
+  bool is_spare(const Sibling& sibling) const;
   // The best of those that it stands by for. Null if there is none.
   const Sibling* leader() const;
   // Whether a descriptor has listed it, and whether that is so or a serving instance will see to

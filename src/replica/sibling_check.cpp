@@ -12,6 +12,8 @@ constexpr Duration kLeastPatience = 1500ms;
 // No visitor has turned to a host that is starting, so it can afford to be surer.
 constexpr Duration kNewcomersPatience = 3s;
 constexpr int kRoutinePatiences = 5;
+// A routine check of a spare then knocks twice at each point.
+constexpr Duration kSpareRetry = 5s;
 // Longer than it takes to notice that its own line is out.
 constexpr Duration kLongestCheck = 20s;
 
@@ -109,7 +111,9 @@ void SiblingCheck::missed(Try& at, Miss miss) {
   at.knocker.reset();
   at.last = miss;
   if (kind_ == Kind::kOnce) return on_done(outcome_);
-  at.pause.start(kSiblingRetry, [this, &at] { knock(at); });
+  const bool can_wait = membership_.is_spare(membership_.siblings().at(id_)) &&
+                        (kind_ == Kind::kRoutine || origin_.strained(colour_));
+  at.pause.start(can_wait ? kSpareRetry : kSiblingRetry, [this, &at] { knock(at); });
   widen();
   review(miss == Miss::kGone || miss == Miss::kUnheard);
 }

@@ -174,7 +174,7 @@ bool Siblings::is_lease_refused() const {
   const auto is_out = [this](const auto& held) {
     return held.second.unanswered && synced_with(held.first) <= now() - kLease;
   };
-  return membership_.is_private() && tried_ > looked_ && std::ranges::any_of(contacts_, is_out);
+  return membership_.record().has_list() && tried_ > looked_ && std::ranges::any_of(contacts_, is_out);
 }
 
 bool Siblings::keeps_lease() const {
@@ -182,10 +182,22 @@ bool Siblings::keeps_lease() const {
 }
 
 bool Siblings::holds_lease() {
-  if (!membership_.is_private()) return true;
-  if (!keeps_lease()) review_soon();
+  // No revocation changes whom it admits.
+  if (!membership_.record().has_list()) return true;
+  const Time start = lease_start();
+  const Time half_spent = start + kLease / 2;
+  if (!keeps_lease() || (lease_asked_ <= half_spent && half_spent < now())) review_soon();
   lease_asked_ = now();
-  return lease_start() > now() - kLease;
+  return start > now() - kLease;
+}
+
+// A lease that is in use is always renewed. Of the others, only a few of a host's services' are.
+bool Siblings::may_renew(Time synced) {
+  const Time used_since = std::max(synced + kLease / 2, now() - kLease / 2);
+  if (lease_asked_ >= used_since || now() < renews_until_) return true;
+  if (!pace_.may_renew_ahead()) return false;
+  renews_until_ = now() + kLease / 4;
+  return true;
 }
 
 bool Siblings::renew_lease() {
@@ -195,6 +207,8 @@ bool Siblings::renew_lease() {
     const Time synced = synced_with(id);
     if (synced > now() - kLease / 2) continue;
     const bool is_unanswered = contacts_[id].unanswered;
+    const bool is_under_way = is_unanswered ? lookup_turn_.has_value() : !!contacts_[id].turn;
+    if (!is_under_way && !may_renew(synced)) continue;
     lease_wants_lookup_ |= is_unanswered;
     if (!is_unanswered) check(id, synced > now() - kLease ? Kind::kRoutine : Kind::kUrgent);
   }
@@ -234,6 +248,7 @@ void Siblings::look_up() {
   lookup_turn_.emplace(pace_.work(), true, [this] {
     const std::vector<Period> periods = origin_.roster().periods();
     if (periods.empty()) return end_lookup(false);
+    lookup_began_ = now();
     const auto delegation =
         identity_.delegation(periods.front(), origin_.roster()->parameters().period);
     lookup_ = std::make_unique<Lookup>(
@@ -332,6 +347,7 @@ void Siblings::end_check(InstanceId id, const SiblingCheck::Outcome& outcome) {
   if (outcome.answer && !contact.unanswered && !outcome.answer->revoked_more)
     contact.synced = began;
   const Liveness before = membership_.siblings().at(id).liveness;
+  const bool was_spare = membership_.is_spare(membership_.siblings().at(id));
   if (outcome.answer || outcome.busy) {
     contact.heard = now();
     contact.silences = 0;
@@ -345,7 +361,7 @@ void Siblings::end_check(InstanceId id, const SiblingCheck::Outcome& outcome) {
     // One that has knocked meanwhile gets a second check.
     if (contact.heard < began || contact.silences > 1)
       membership_.note_silent(id, outcome.version, origin_.roster().now());
-    if (before == Liveness::kAlive) pace_.note_change();
+    if (before == Liveness::kAlive && !was_spare) pace_.note_change();
     if (was_leader) check_next_leaders(id);
   }
   if (!membership_.siblings().contains(id)) {

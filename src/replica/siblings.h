@@ -92,6 +92,7 @@ class Siblings {
   Time synced_with(const InstanceId& id) const;
   Time lease_start() const;
   bool keeps_lease() const;
+  bool may_renew(Time synced);
   // False if it needs none.
   bool renew_lease();
   void review_notes();
@@ -139,6 +140,8 @@ class Siblings {
   // When the last lookup that has ended began.
   Time tried_ = Time::min();
   Time lease_asked_ = Time::min();
+  // Until then it has the pace's leave to renew a lease that is not in use.
+  Time renews_until_ = Time::min();
   // An instance that was dropped as silent may only have paused, with a lease until then.
   Time dropped_lease_end_ = Time::min();
   bool lease_wants_lookup_ = false;

@@ -17,12 +17,16 @@ class WatchPace {
   using Watcher = std::function<void(bool hurried)>;
 
   WatchPace(Scheduler& scheduler, const UpkeepGate& gate)
-      : scheduler_(scheduler), work_(scheduler, {64, 256}, gate), next_(scheduler) {}
+      : scheduler_(scheduler), gate_(gate), work_(scheduler, {64, 256}, gate), next_(scheduler) {}
 
   // It leaves the line if it is destroyed.
   void line_up(const std::shared_ptr<Watcher>& watcher);
   // An instance has fallen silent, or has come back.
   void note_change();
+  // Whether one more service may, for the next few seconds, renew a lease that nobody is using.
+  [[nodiscard]] bool may_renew_ahead() {
+    return gate_.is_calm() && renewals_.try_spend(scheduler_.now());
+  }
   // A turn is one check or lookup. Thousands at once would starve each other of circuits, and take
   // that for silence.
   Turnstile& work() { return work_; }
@@ -32,9 +36,11 @@ class WatchPace {
   void give_turn();
 
   Scheduler& scheduler_;
+  const UpkeepGate& gate_;
   Turnstile work_;
   std::deque<std::weak_ptr<Watcher>> line_;
   Allowance<> turns_{1s, 8};
+  Allowance<> renewals_{1s, 8};
   std::size_t hurried_ = 0;
   Timer next_;
 };

@@ -132,6 +132,18 @@ TEST_P(StolenKeysInShortPeriods, ANewVisitorCanReachTheThiefWhileTheOwnerIsDown)
 }
 
 // A known issue: the promise is expected to fail.
+TEST_P(StolenKeysInShortPeriods, AVisitorCanGoBackIfRelease040MadeTheLaterKeys) {
+  start(owner, {{.number = 1, .has_proofs = false}});
+  run_for(30s);
+  visit(0);
+  ASSERT_EQ(at_owner.bytes, 1U);
+  kill(owner);
+  run_for(6min);
+  visit(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(at_thief.bytes, 0U), "at_thief");
+}
+
+// A known issue: the promise is expected to fail.
 TEST_P(StolenKeys, AStreamToTheThiefCanGoOnWhileTheSeatsAreSilent) {
   visit(0, true);
   client.node.sabotage.ignores_descriptors = true;

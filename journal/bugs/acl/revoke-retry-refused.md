@@ -16,7 +16,7 @@ outlives a service that is removed.
 block the very edits that shut others out.
 
 **Cost.** A host that is killed while its disk still refuses comes back with the old list. `revoke` fails and
-says so.
+says so. [For a full disk that has since been fixed](killed-on-full-disk-readmits.md).
 
 **Test.** `test_client_lists.py::test_a_revocation_that_met_a_full_disk_holds_and_is_stored_later` and
 `::test_a_revocation_that_is_not_stored_outlasts_its_service`.

@@ -15,3 +15,14 @@ All other files stay in 0.4.0's formats, so a vault can be upgraded before its h
 **Cost.** An owner who superseded under 0.4.0 must supersede once more to keep earlier visitors from the old keys.
 
 **Tests.** `Signing.AGenerationThatTheLastReleaseBeganHasNoProofsAndKeepsItsFormats`, `StolenKeysInShortPeriods.ARetirementWithNoProofReachesThoseWhoHaveSeenOne`.
+
+**Looked at again after 0.5.0, and still open:** `StolenKeysInShortPeriods.AVisitorCanGoBackIfRelease040MadeTheLaterKeys`. The attempt that failed is the one above. These were only weighed on paper:
+
+| Way | Why not |
+|---|---|
+| The owner's host signs something new | Its keys of 0.4.0 and the thief's are alike but for their order within one period. Whatever it can sign, the thief can |
+| Proofs for the periods after the last that 0.4.0 signed | By then the stolen keys, which are older, have mostly run out |
+| `service sign` supersedes unasked | It would stop each host that has yet to get the new file |
+| The host gives visitors its certificates for all later periods, to compare with | It would work for those who stay to fetch them. But that is 147 kB for 180 days, kept for each address, and a new message |
+
+Superseding once more ends it.

@@ -77,6 +77,30 @@ def test_a_revocation_that_met_a_full_disk_holds_and_is_stored_later(lab, networ
     eventually(lambda: private.host.status()["healthy"])
 
 
+def test_a_revocation_that_met_a_full_disk_and_no_network_outlasts_a_kill(lab, network, client):
+    valve = Valve(lab)
+    private = Private(lab, network, client, flags=valve.flags)
+    private.allow()
+    assert private.admits()
+    valve.hold()
+    resource.prlimit(private.host.pid, resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
+    for _ in range(2):
+        private.revoke(status=1)
+    private.host.kill()
+    # The valve keeps the descriptor that has the revocation.
+    command = private.host.command
+    command[command.index(valve.flags[1])] = Valve(lab).flags[1]
+    assert "alice" in private.file.read_text()
+    private.host.start()
+    assert private.host.address and not private.admits()
+    private.revoke()
+    private.allow()
+    private.host.stop()
+    private.host.start()
+    assert private.host.address
+    eventually(private.admits)
+
+
 def test_a_revocation_that_is_not_stored_outlasts_its_service(lab, network, client):
     private = Private(lab, network, client, added=True)
     private.allow()

@@ -42,6 +42,22 @@ TEST_F(RevocationLimits, AHostThatIsNeverHeardOfIsNotWaitedFor) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(stranger.unconfirmed().empty() && admits()), "admits");
 }
 
+// A known issue: the promise is expected to fail.
+TEST_F(RevocationLimits, ARevokeThatWasNotHeardOfUndoesALaterAllow) {
+  revoke(other, kAlice, kNow - 5min);
+  record_of(own).allow(kAlice);
+  hear_from_other();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(admits()), "admits");
+}
+
+// The other host's clock has stood still for ten minutes. It sends the very bytes of the last test.
+TEST_F(RevocationLimits, ARevokeThatSeemsEarlierUndoesAnAllowThatCameBeforeIt) {
+  record_of(own).allow(kAlice);
+  revoke(other, kAlice, kNow + 5min - 10min);
+  hear_from_other();
+  EXPECT_FALSE(admits());
+}
+
 TEST_F(RevocationLimits, ARestartBringsBackAForgottenHostOnlyIfThatIsHeard) {
   const auto next_run_knows_it = [this] {
     const auto record = record_for(config);
