@@ -352,7 +352,10 @@ bool Search::consider(const wire::Shown& shown) {
   fetched.announced = !ring().derived;
   fetched.proven_generation = proven_generation(*descriptor, request.service);
   fetched.is_private = fetched.reading == Reading(Unreadable::kKeyMissing);
-  if (fetched.is_private && request.client_key) {
+  if (fetched.is_private && request.host_key) {
+    if (const auto key = request.host_key(ring().period))
+      fetched.reading = read_descriptor(*descriptor, request.service, &*key);
+  } else if (fetched.is_private && request.client_key) {
     fetched.reading = read_descriptor(*descriptor, request.service, &*request.client_key);
     if (fetched.reading == Reading(Unreadable::kKeyRejected))
       fetched.reading = read_descriptor(*descriptor, request.service, &universal_reader());

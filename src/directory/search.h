@@ -78,6 +78,8 @@ struct LookupRequest {
   ServiceKey service;
   Purpose purpose = Purpose::kVisit;
   std::optional<DhKey> client_key;
+  // In its place, for a host, which has another in each period.
+  std::function<std::optional<DhKey>(Period)> host_key;
   // The newest that a fetch has returned. Nothing lower in its period is given as a hint, a quorum
   // that shows less returns this in its place, and one that shows nothing is no quorum.
   std::optional<Fetched> floor;

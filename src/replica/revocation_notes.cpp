@@ -7,6 +7,8 @@ namespace {
 
 // Link round trips to a directory and back.
 constexpr double kToDirectory = 4;
+// While network time is not confirmed, it may jump.
+constexpr Duration kTimePoll = 1min;
 
 }  // namespace
 
@@ -43,18 +45,29 @@ void RevocationNotes::review(bool may_write) {
     period_.reset();
     return next_write_.stop();
   }
-  if (!period_ || written_ != membership_.revocations().digest()) write();
+  refresh();
 }
 
-void RevocationNotes::write() {
-  const Calendar calendar = origin_.roster()->calendar();
-  const WallTime now = origin_.roster().now();
-  const Period period = next(calendar.period_at(now));
+// For an allowance into a period, that period's own descriptor lasts long enough.
+void RevocationNotes::refresh() {
+  const RosterView& view = origin_.roster();
+  const Calendar calendar = view->calendar();
+  const WallTime now = view.time_confirmed() ? view.now() : std::max(view.now(), view.wall());
+  const Period coming = next(calendar.period_at(now));
+  const bool lasts = period_ && *period_ <= coming && now < calendar.start(*period_) + moment_;
+  if (!lasts || written_ != membership_.revocations().digest()) write(coming);
+  const Duration left = calendar.start(period_.value()) + moment_ - now;
+  next_write_.start(view.time_confirmed() ? left : std::min(left, kTimePoll),
+                    [this] { refresh(); });
+}
+
+void RevocationNotes::write(Period period) {
   written_ = membership_.revocations().digest();
-  // For an allowance into a period, that period's own descriptor lasts long enough.
-  const Duration moment = origin_.random().between(0s, calendar.allowance() / 2);
-  next_write_.start(calendar.start(period) - now + moment, [this] { write(); });
-  if (std::exchange(period_, period) != period) publisher_.reset();
+  if (std::exchange(period_, period) != period) {
+    publisher_.reset();
+    moment_ = std::chrono::floor<Calendar::Span>(
+        origin_.random().between(0s, origin_.roster()->calendar().allowance() / 2));
+  }
   const auto key = key_for(period);
   if (!key) return;
   if (!publisher_) {
@@ -87,35 +100,39 @@ void RevocationNotes::take(const DescriptorContents& note) {
 // A note that was left before the period's ring was announced lies on the derived one.
 void RevocationNotes::read(std::function<void(bool)> done) {
   stop_reading();
-  const std::vector<Period> periods = origin_.roster().periods();
-  const auto key = periods.empty() ? std::nullopt : key_for(periods.front());
   is_whole_ = true;
-  const auto end = [this, done = std::move(done)] {
+  const Task end = [this, done = std::move(done)] {
     read_end_.start(0s, [this, done] {
       lookups_.clear();
       done(is_whole_);
     });
   };
-  for (const bool derived : {false, true}) {
-    if (!key || !pool_.rings().has({periods.front(), derived})) continue;
-    const auto& lookup = lookups_.emplace_back(std::make_unique<Lookup>(
-        origin_.loop(), origin_.random(), pool_.rings(), couriers_.for_lookup(),
-        Lookup::Request{.service = key->public_key(),
-                        .client_key = host_reader(delegation(*key, periods.front())),
-                        .ring = wire::RingName{periods.front(), derived},
-                        .patience = origin_.patience(colour_of(identity_.key()), kToDirectory),
-                        .takes_unsure = true}));
-    lookup->on_hint = [this](const Fetched& hint) {
-      if (hint.contents() != nullptr) take(*hint.contents());
-    };
-    lookup->on_done = [this, end](const LookupResult& result) {
-      is_whole_ &= result.outcome == LookupResult::Outcome::kFound ||
-                   result.outcome == LookupResult::Outcome::kNotFound;
-      if (--unfinished_ == 0) end();
-    };
+  for (const Period period : origin_.roster().periods()) {
+    const auto key = key_for(period);
+    for (const bool derived : {false, true}) {
+      if (key && pool_.rings().has({period, derived})) look_on({period, derived}, *key, end);
+    }
   }
   unfinished_ = lookups_.size();
   if (unfinished_ == 0) end();
+}
+
+void RevocationNotes::look_on(const wire::RingName& ring, const IdentityKey& key, const Task& end) {
+  const auto& lookup = lookups_.emplace_back(std::make_unique<Lookup>(
+      origin_.loop(), origin_.random(), pool_.rings(), couriers_.for_lookup(),
+      Lookup::Request{.service = key.public_key(),
+                      .client_key = host_reader(delegation(key, ring.period)),
+                      .ring = ring,
+                      .patience = origin_.patience(colour_of(identity_.key()), kToDirectory),
+                      .takes_unsure = true}));
+  lookup->on_hint = [this](const Fetched& hint) {
+    if (hint.contents() != nullptr) take(*hint.contents());
+  };
+  lookup->on_done = [this, end](const LookupResult& result) {
+    is_whole_ &= result.outcome == LookupResult::Outcome::kFound ||
+                 result.outcome == LookupResult::Outcome::kNotFound;
+    if (--unfinished_ == 0) end();
+  };
 }
 
 void RevocationNotes::stop_reading() {

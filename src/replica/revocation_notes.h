@@ -34,7 +34,9 @@ class RevocationNotes {
   std::optional<IdentityKey> key_for(Period period) const;
   Delegation delegation(const IdentityKey& key, Period period) const;
   DescriptorContents contents() const;
-  void write();
+  void refresh();
+  void write(Period period);
+  void look_on(const wire::RingName& ring, const IdentityKey& key, const Task& end);
   void take(const DescriptorContents& note);
 
   Origin& origin_;
@@ -45,8 +47,10 @@ class RevocationNotes {
   // What the note is for, and what it has.
   std::optional<Period> period_;
   wire::RevocationsDigest written_;
+  // How far into that period the next note is written.
+  Calendar::Span moment_{};
   std::unique_ptr<Publisher> publisher_;
-  // One for each of the period's rings.
+  // One for each ring of each period that may be the present one.
   std::vector<std::unique_ptr<Lookup>> lookups_;
   std::size_t unfinished_ = 0;
   bool is_whole_ = false;

@@ -45,11 +45,10 @@ CheckVerdict verdict(const CheckEvidence& evidence) {
   return {false, is_sure ? usual : std::max(usual, kLongestCheck)};
 }
 
-SiblingCheck::SiblingCheck(Origin& origin, Colour colour, const KnockKey& key,
+SiblingCheck::SiblingCheck(Origin& origin, Colour colour, const std::vector<KnockKey>& keys,
                            const Membership& membership, const InstanceId& id, Kind kind)
     : origin_(origin),
       colour_(colour),
-      key_(key),
       membership_(membership),
       id_(id),
       kind_(kind),
@@ -61,8 +60,12 @@ SiblingCheck::SiblingCheck(Origin& origin, Colour colour, const KnockKey& key,
   std::vector<ListedPoint> points = sibling.entry.points;
   std::ranges::shuffle(points, origin.random());
   if (kind == Kind::kOnce && !points.empty()) points.resize(1);
-  for (const ListedPoint& point : points) tries_.emplace_back(origin.loop(), point);
-  if (!tries_.empty()) knock(tries_.front());
+  for (const ListedPoint& point : points) {
+    for (const KnockKey& key : keys) {
+      Try& at = tries_.emplace_back(origin.loop(), point, key);
+      if (&point == points.data()) knock(at);
+    }
+  }
   // Its last run is most likely dead, which only all the points can show.
   const bool in_doubt =
       sibling.liveness == Membership::Liveness::kUnknown && id.host == membership.self().id.host;
@@ -82,7 +85,7 @@ void SiblingCheck::hurry() {
 
 void SiblingCheck::knock(Try& at) {
   const wire::Knock sent = membership_.knock_for(id_);
-  at.knocker = std::make_unique<Knocker>(origin_, colour_, key_, at.point, sent);
+  at.knocker = std::make_unique<Knocker>(origin_, colour_, at.key, at.point, sent);
   at.knocker->on_answer = [this, edition = membership_.edition(), told = hosts_in(sent),
                            announces = sent.from.points.empty()](const wire::KnockAnswer& answer) {
     on_done({edition, outcome_.version, answer, false, announces, told});
@@ -110,7 +113,10 @@ void SiblingCheck::missed(Try& at, Miss miss) {
   if (at.knocker->has_reached_point()) note_point_reached();
   at.knocker.reset();
   at.last = miss;
-  if (kind_ == Kind::kOnce) return on_done(outcome_);
+  if (kind_ == Kind::kOnce) {
+    if (std::ranges::none_of(tries_, [](const Try& it) { return !!it.knocker; })) on_done(outcome_);
+    return;
+  }
   const bool can_wait = membership_.is_spare(membership_.siblings().at(id_)) &&
                         (kind_ == Kind::kRoutine || origin_.strained(colour_));
   at.pause.start(can_wait ? kSpareRetry : kSiblingRetry, [this, &at] { knock(at); });

@@ -57,9 +57,10 @@ class SiblingCheck {
     Hosts told;
   };
 
-  // `membership` must list that instance for as long as this lives.
-  SiblingCheck(Origin& origin, Colour colour, const KnockKey& key, const Membership& membership,
-               const InstanceId& id, Kind kind);
+  // `membership` must list that instance for as long as this lives. Each point is tried with each
+  // of `keys`.
+  SiblingCheck(Origin& origin, Colour colour, const std::vector<KnockKey>& keys,
+               const Membership& membership, const InstanceId& id, Kind kind);
 
   Time began() const { return began_; }
   std::uint32_t version() const { return outcome_.version; }
@@ -74,8 +75,10 @@ class SiblingCheck {
 
  private:
   struct Try {
-    Try(Scheduler& scheduler, const ListedPoint& listed) : point(listed), pause(scheduler) {}
+    Try(Scheduler& scheduler, const ListedPoint& listed, KnockKey with)
+        : point(listed), key(std::move(with)), pause(scheduler) {}
     ListedPoint point;
+    KnockKey key;
     std::unique_ptr<Knocker> knocker;
     Timer pause;
     std::optional<Knocker::Miss> last;
@@ -90,7 +93,6 @@ class SiblingCheck {
 
   Origin& origin_;
   const Colour colour_;
-  const KnockKey key_;
   const Membership& membership_;
   const InstanceId id_;
   Kind kind_;

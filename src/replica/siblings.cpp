@@ -89,12 +89,27 @@ const KnockKey* Siblings::key_for(Period period) {
   return &(keys_[period] = knock_key(*delegation));
 }
 
+// Network time lags after a restart until an entry comes, and only the other host knows which of
+// this one's guesses is right. The latest is first.
+std::vector<KnockKey> Siblings::present_keys() {
+  std::vector<Period> periods = origin_.roster().periods();
+  std::ranges::sort(periods, std::greater());
+  std::vector<KnockKey> keys;
+  for (const Period period : periods) {
+    if (const KnockKey* key = key_for(period)) keys.push_back(*key);
+  }
+  return keys;
+}
+
+std::optional<DhKey> Siblings::reader_for(Period period) const {
+  const auto delegation = identity_.delegation(period, origin_.roster()->parameters().period);
+  return delegation ? std::optional(host_reader(*delegation)) : std::nullopt;
+}
+
 std::optional<DescriptorContents> Siblings::read(const wire::Descriptor& descriptor) const {
-  const auto delegation =
-      identity_.delegation(descriptor.certificate.period, origin_.roster()->parameters().period);
-  if (!delegation) return std::nullopt;
-  const DhKey reader = host_reader(*delegation);
-  Reading reading = read_descriptor(descriptor, identity_.key(), &reader);
+  const auto reader = reader_for(descriptor.certificate.period);
+  if (!reader) return std::nullopt;
+  Reading reading = read_descriptor(descriptor, identity_.key(), &*reader);
   auto* contents = std::get_if<DescriptorContents>(&reading);
   return contents != nullptr ? std::optional(std::move(*contents)) : std::nullopt;
 }
@@ -174,7 +189,8 @@ bool Siblings::is_lease_refused() const {
   const auto is_out = [this](const auto& held) {
     return held.second.unanswered && synced_with(held.first) <= now() - kLease;
   };
-  return membership_.record().has_list() && tried_ > looked_ && std::ranges::any_of(contacts_, is_out);
+  return membership_.record().has_list() && tried_ > looked_ &&
+         std::ranges::any_of(contacts_, is_out);
 }
 
 bool Siblings::keeps_lease() const {
@@ -246,16 +262,13 @@ void Siblings::look_up() {
     if (membership_.wants_lookup() && (hinted_ || alone)) end_lookup(hinted_);
   });
   lookup_turn_.emplace(pace_.work(), true, [this] {
-    const std::vector<Period> periods = origin_.roster().periods();
-    if (periods.empty()) return end_lookup(false);
+    if (origin_.roster().periods().empty()) return end_lookup(false);
     lookup_began_ = now();
-    const auto delegation =
-        identity_.delegation(periods.front(), origin_.roster()->parameters().period);
     lookup_ = std::make_unique<Lookup>(
         origin_.loop(), origin_.random(), rings_, couriers_.for_lookup(),
         Lookup::Request{
             .service = identity_.key(),
-            .client_key = delegation ? std::optional(host_reader(*delegation)) : std::nullopt,
+            .host_key = std::bind_front(&Siblings::reader_for, this),
             .patience = origin_.patience(colour_, kToDirectory),
             // Or a dead host would stop the others for as long as the authorities are down.
             .takes_unsure = membership_.is_private() && !membership_.siblings().empty()});
@@ -314,16 +327,15 @@ void Siblings::check(const InstanceId& id, Kind kind) {
   contact.check.reset();
   contact.wanted = kind;
   contact.turn.emplace(pace_.work(), kind == Kind::kUrgent, [this, id, &contact] {
-    const std::vector<Period> periods = origin_.roster().periods();
-    const KnockKey* key = periods.empty() ? nullptr : key_for(periods.front());
-    if (key == nullptr || !membership_.siblings().contains(id)) {
+    const std::vector<KnockKey> keys = present_keys();
+    if (keys.empty() || !membership_.siblings().contains(id)) {
       contact.turn.reset();
       contact.checked = now();
       if (!review_.running()) review_.start(kSiblingRetry, [this] { review(); });
       return;
     }
     contact.check =
-        std::make_unique<SiblingCheck>(origin_, colour_, *key, membership_, id, contact.wanted);
+        std::make_unique<SiblingCheck>(origin_, colour_, keys, membership_, id, contact.wanted);
     // A line that only stalls breaks no circuit, and its backlog must find the sessions closed.
     if (contact.wanted == Kind::kRoutine) {
       contact.check->on_stalled = [this] {
@@ -428,12 +440,12 @@ void Siblings::seek_original() {
     original_.watcher.reset();
     review_soon();
     const std::vector<Instance>& runs = membership_.dropped_runs();
-    const KnockKey* key = online() ? key_for(origin_.roster().periods().front()) : nullptr;
-    if (key == nullptr || runs.empty() || origin_.strained(colour_)) return;
+    const std::vector<KnockKey> keys = online() ? present_keys() : std::vector<KnockKey>();
+    if (keys.empty() || runs.empty() || origin_.strained(colour_)) return;
     const Instance& run = runs[origin_.random().below(runs.size())];
-    original_.knocker = std::make_unique<Knocker>(origin_, colour_, *key,
-                                                  run.points[original_.knocks % run.points.size()],
-                                                  membership_.knock_for(run));
+    original_.knocker = std::make_unique<Knocker>(
+        origin_, colour_, keys[original_.knocks % keys.size()],
+        run.points[original_.knocks % run.points.size()], membership_.knock_for(run));
     original_.knocker->on_answer = [this](const wire::KnockAnswer&) { original_.knocker.reset(); };
     original_.knocker->on_miss = [this](Knocker::Miss) { original_.knocker.reset(); };
   });

@@ -87,6 +87,8 @@ class Siblings {
   Time now() const { return origin_.loop().now(); }
   bool online() const;
   const KnockKey* key_for(Period period);
+  std::vector<KnockKey> present_keys();
+  std::optional<DhKey> reader_for(Period period) const;
   bool is_own(const PublicKey<DescriptorRole>& signer, Period period) const;
   void review();
   Time synced_with(const InstanceId& id) const;

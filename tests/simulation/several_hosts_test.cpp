@@ -520,6 +520,45 @@ bool serves_after_waking_alone(bool loses_authority) {
   return service.serving();
 }
 
+// Whether a standby ever serves beside a well host, if it restarts while the roster has stopped.
+bool serves_with_lagging_time(bool is_private) {
+  Cast cast(Scenario::parse(kShortPeriods, "network"), setting("LH_FIRST_SEED", 1));
+  const Director director(cast, false);
+  const auto run_for = [&](Duration span) { cast.fabric.run_until(cast.fabric.now() + span); };
+  cast.fabric.run_until(cast.zero);
+  Member& first = cast.add(*cast.machines[2][0], 2, Role::kHost);
+  Member& standby = cast.add(*cast.machines[2][1], 2, Role::kHost);
+  Host::Options options{.network = cast.network, .state = kState};
+  {
+    const Acting acting(first.node);
+    options.services.push_back({.name = "site", .key = Secret::generate()});
+    if (is_private) options.services.front().clients = {DhKey::generate().public_key()};
+  }
+  launch<Host>(first, options);
+  run_for(20s);
+  options.services.front().precedence = Precedence::kStandby;
+  launch<Host>(standby, options);
+  run_for(40s);
+  for (Member& member : cast.members) {
+    if (member.node.role == Role::kAuthority) kill(member);
+  }
+  kill(standby);
+  ++standby.node.boots;
+  run_for(3min);
+  launch<Host>(standby, options);
+  for (int second = 0; second < 120; ++second) {
+    run_for(1s);
+    if (inside<Host>(standby).require("site").serving()) return true;
+  }
+  EXPECT_TRUE(inside<Host>(standby).require("site").standing_by());
+  return false;
+}
+
+TEST(RestartedStandby, StandsByThoughItsTimeLagsWhileTheRosterIsStopped) {
+  EXPECT_FALSE(serves_with_lagging_time(false));
+  EXPECT_FALSE(serves_with_lagging_time(true));
+}
+
 TEST(WokenHost, APrivateOneOutlastsItsDeadSiblingWithOrWithoutAuthorities) {
   EXPECT_TRUE(serves_after_waking_alone(false));
   EXPECT_TRUE(serves_after_waking_alone(true));

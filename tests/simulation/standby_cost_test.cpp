@@ -43,7 +43,9 @@ class StandbyCost : public testing::Test {
       Visitor who{{{1}}, IdentityKey(*service.key).public_key()};
       who.own_key = key.secret().bytes;
       Call& call = *network.calls.emplace_back(inside<Client>(network.client).connect({who, 80}));
-      call.on_open = [&] { call.attach(std::make_unique<Talker>(std::nullopt, network.at_client)); };
+      call.on_open = [&] {
+        call.attach(std::make_unique<Talker>(std::nullopt, network.at_client));
+      };
     });
     network.run_for(100ms);
   }
