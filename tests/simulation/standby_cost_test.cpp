@@ -1,5 +1,6 @@
 // What a standby costs a host with many private services, while it lives and when it ends.
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "small_network.h"
@@ -80,6 +81,21 @@ TEST_F(StandbyCost, IsSmallWhileItLivesAndLeavesRoomOnAThinLineWhenItDies) {
   kill(network.other);
   for (int minute = 0; minute < 2; ++minute) EXPECT_LT(chat_for_a_minute(), 1.4);
   EXPECT_EQ(network.at_client.open, kServices);
+}
+
+// A known issue: the promise is expected to fail. Each service needs a lookup for its lease.
+TEST_F(StandbyCost, CanHoldUpStreamsThatAllSpeakAtOnceAfterItsDeath) {
+  kill(network.other);
+  network.run_for(2min);
+  const std::size_t before = network.at_host.bytes;
+  network.client.process->defer([this] {
+    for (Talker* talker : network.at_client.talkers) talker->say(1);
+  });
+  network.run_for(3s);
+  const std::size_t prompt = network.at_host.bytes - before;
+  network.run_for(40s);
+  ASSERT_EQ(network.at_host.bytes - before, kServices);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(prompt, kServices), "prompt");
 }
 
 }  // namespace

@@ -13,3 +13,29 @@
 
 **Fix.** An instance that stands by while this host serves is a [spare](../../../docs/protocol/instances.md#checks). It is checked only at the fixed pace, knocked at twice, and published again only when it is dropped.
 A lease is renewed while it is in use, and otherwise at a fixed pace for the whole host. It counts from when its lookup began, and not from when that was queued. A service that admits any key needs none, since no revocation changes whom it admits.
+
+| 100 services, 2 Mbit/s up | Before | Now |
+|---|---|---|
+| Simulated, with lists, and a byte a minute on each: Mbit/s with the standby alive | 1.12 | 0.25 |
+| The same in the two minutes after its death | 2.0, 2.0 | 0.64, 0.51 |
+| The tester's script, which admits any key: Mbit/s with the standby alive | 1.3 | 0.3 |
+| Its streams that were reset, and its visits of 45 that failed | 45 to 58, and 40 to 44 | 0 and 0 |
+
+The script also passed with a standby that was stopped, and with public services. Those are single runs, and the earlier figures are the tester's.
+
+**Cost.** On a host with more than about six private services in use, a request after six quiet seconds waits for one knock. A spare's entry says for up to 10 minutes that it is well.
+
+**What is left.** A lease still costs one knock, or one lookup, for each service that is in use. The script was also run with lists in place of any key. Its streams speak 50 at a time, and each then needs a lease.
+No run reset a stream, but the line was often full for a minute or more. The runs shared three cores, on a machine with a load of 60 to 100, and there the host also left guards as late, so they are rough.
+
+| With lists | Runs | Visits of 45 that failed or took over 10 s |
+|---|---|---|
+| As built | 5 | 0, 0, 2, 17. One stalled before the standby's death, and ended there |
+| No absence is assumed while other services' checks are answered | 2 | 6, 0 |
+| A serving host starts with 4 checks at once, and not 64 | 2 | 2. One stalled before, as above |
+| Both | 2 | 7, 0 |
+
+Neither could be told from the noise, and the first weakens a check against two hosts serving, so both are left in [a patch](standbys-death-swamps-host.patch) on 3992670f.
+A real cure is one lease for all the services that two hosts have in common. An answer has no room for that, and it would not help once the other host is dead.
+
+**Tests.** `StandbyCost.IsSmallWhileItLivesAndLeavesRoomOnAThinLineWhenItDies`. `StandbyCost.CanHoldUpStreamsThatAllSpeakAtOnceAfterItsDeath` is expected to fail.
