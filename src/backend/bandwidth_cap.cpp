@@ -1,6 +1,7 @@
 #include "backend/bandwidth_cap.h"
 
 #include "session/filter_pipe.h"
+#include "wire/cell.h"
 
 namespace lh {
 namespace {
@@ -14,6 +15,8 @@ constexpr std::uint64_t kLeastTurn = 2 << 10;
 constexpr std::uint64_t kMostTurn = 16 << 10;
 // A little less than a visit costs besides its bytes. The rest is paid as overhead.
 constexpr std::uint64_t kSetUp = 6 << 10;
+// A service that has had more than its part is sure of that again after so long.
+constexpr Duration kLongestDebt = 1min;
 
 }  // namespace
 
@@ -29,7 +32,7 @@ class BandwidthCap::Turn {
     ~Place() { leave(); }
 
     template <class Span>
-    Transfer pass(Pipe& pipe, Transfer (Pipe::*move)(Span), Span bytes) {
+    Transfer pass(Pipe& pipe, Transfer (Pipe::*move)(Span), Span bytes, std::size_t least_cost) {
       const std::size_t most = turn_.left();
       if (most == 0) {
         if (!number_) number_ = turn_.numbers_++;
@@ -37,7 +40,7 @@ class BandwidthCap::Turn {
       }
       leave();
       const Transfer moved = (pipe.*move)(bytes.first(std::min(most, bytes.size())));
-      if (moved.status == Transfer::kDone) turn_.spend(moved.size);
+      if (moved.status == Transfer::kDone) turn_.spend(std::max(moved.size, least_cost));
       return moved;
     }
     // At its last try.
@@ -46,17 +49,16 @@ class BandwidthCap::Turn {
       turn_.waiting_[*number_] = std::move(task);
       turn_.await_next();
     }
-
-   private:
     void leave() {
       if (number_) turn_.waiting_.erase(*std::exchange(number_, std::nullopt));
     }
 
+   private:
     Turn& turn_;
     std::optional<std::uint64_t> number_;
   };
 
-  Turn(BandwidthCap& cap, Clock& clock) : cap_(cap), clock_(clock), wake_(cap.scheduler_) {}
+  Turn(Part& part, Clock& clock) : part_(part), clock_(clock), wake_(cap_.scheduler_) {}
 
  private:
   std::size_t left() {
@@ -64,7 +66,8 @@ class BandwidthCap::Turn {
     return left_;
   }
   void spend(std::size_t bytes) {
-    left_ -= bytes;
+    left_ -= std::min(left_, bytes);
+    part_.pay(bytes);
     const Time paid = cap_.pay(clock_, bytes, cap_.scheduler_.now());
     if (left_ == 0) next_ = paid;
   }
@@ -78,7 +81,8 @@ class BandwidthCap::Turn {
     });
   }
 
-  BandwidthCap& cap_;
+  Part& part_;
+  BandwidthCap& cap_ = part_.cap_;
   Clock& clock_;
   std::size_t left_ = 0;
   Time next_ = Time::min();
@@ -88,7 +92,8 @@ class BandwidthCap::Turn {
 };
 
 struct BandwidthCap::Turns {
-  explicit Turns(BandwidthCap& cap) : sending(cap, cap.sending_), receiving(cap, cap.receiving_) {}
+  Turns(BandwidthCap& cap, Part& part)
+      : sending(part, cap.sending_), receiving(part, cap.receiving_) {}
   Turn sending;
   Turn receiving;
 };
@@ -99,11 +104,18 @@ class BandwidthCap::Metered final : public FilterPipe {
       : FilterPipe(std::move(pipe)), cap_(cap), turns_(std::move(turns)) {}
 
   Transfer read(MutableBytes into) override {
-    const Transfer got = reads_.pass(inner(), &Pipe::read, into);
-    cap_.paid_ += got.size;
+    // However short it is, it may leave in a cell of its own.
+    const Transfer got = reads_.pass(inner(), &Pipe::read, into, kCellSize);
+    if (got.size > 0) cap_.paid_ += std::max(got.size, kCellSize);
     return got;
   }
-  Transfer write(ByteSpan bytes) override { return writes_.pass(inner(), &Pipe::write, bytes); }
+  Transfer write(ByteSpan bytes) override {
+    if (!is_sender_gone_) return writes_.pass(inner(), &Pipe::write, bytes, 0);
+    // These have crossed the line, and no more can follow. To hold them would only keep others out.
+    writes_.leave();
+    return inner().write(bytes);
+  }
+  void note_sender_gone() override { is_sender_gone_ = true; }
   void when_readable(Task task) override {
     reads_.was_stopped() ? reads_.wait(std::move(task)) : inner().when_readable(std::move(task));
   }
@@ -117,6 +129,7 @@ class BandwidthCap::Metered final : public FilterPipe {
   const std::shared_ptr<Turns> turns_;
   Turn::Place reads_{turns_->sending};
   Turn::Place writes_{turns_->receiving};
+  bool is_sender_gone_ = false;
 };
 
 BandwidthCap::BandwidthCap(Scheduler& scheduler, std::uint64_t rate, LoopCommons& commons,
@@ -125,14 +138,15 @@ BandwidthCap::BandwidthCap(Scheduler& scheduler, std::uint64_t rate, LoopCommons
       rate_(rate),
       sending_(commons.sending_paid_until),
       receiving_(commons.receiving_paid_until),
+      parts_(commons.capped_services),
       sent_(std::move(sent)),
       overhead_(commons.overhead) {
   const std::scoped_lock lock(overhead_.mutex);
   if (!overhead_.looked) overhead_.looked = scheduler.now();
 }
 
-std::shared_ptr<BandwidthCap::Turns> BandwidthCap::make_turns() {
-  return std::make_shared<Turns>(*this);
+std::shared_ptr<BandwidthCap::Turns> BandwidthCap::Part::make_turns() {
+  return std::make_shared<Turns>(cap_, *this);
 }
 
 std::unique_ptr<Pipe> BandwidthCap::meter(std::unique_ptr<Pipe> pipe,
@@ -145,9 +159,20 @@ bool BandwidthCap::has_room() {
   return std::max(sending_.load(), receiving_.load()) <= scheduler_.now() + kLongestRound;
 }
 
-void BandwidthCap::admit() {
-  paid_ += kSetUp;
-  pay(sending_, kSetUp, scheduler_.now());
+bool BandwidthCap::Part::has_room() {
+  return cap_.has_room() || paid_until_ <= cap_.scheduler_.now();
+}
+
+void BandwidthCap::Part::admit() {
+  cap_.paid_ += kSetUp;
+  cap_.pay(cap_.sending_, kSetUp, cap_.scheduler_.now());
+  pay(kSetUp);
+}
+
+void BandwidthCap::Part::pay(std::uint64_t bytes) {
+  const Time now = cap_.scheduler_.now();
+  paid_until_ =
+      std::min(std::max(paid_until_, now) + cap_.cost(2 * cap_.parts_ * bytes), now + kLongestDebt);
 }
 
 Duration BandwidthCap::cost(std::uint64_t bytes) const {

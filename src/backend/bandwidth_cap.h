@@ -15,16 +15,36 @@ class BandwidthCap {
   // One session's share, which its streams have in common.
   struct Turns;
 
+  // One service's use. However full the host is, a service has room while it keeps within an equal
+  // part of half the cap, so that a crowd at one shuts nobody out of another.
+  class Part {
+   public:
+    explicit Part(BandwidthCap& cap) : cap_(cap) { ++cap_.parts_; }
+    Part(const Part&) = delete;
+    Part& operator=(const Part&) = delete;
+    ~Part() { --cap_.parts_; }
+
+    bool has_room();
+    // Pays for a new session ahead, so that a crowd cannot come in before any of it counts.
+    void admit();
+    // This must outlive the result.
+    std::shared_ptr<Turns> make_turns();
+
+   private:
+    friend class BandwidthCap;
+    void pay(std::uint64_t bytes);
+
+    BandwidthCap& cap_;
+    Time paid_until_ = Time::min();
+  };
+
   // `rate` is in bytes a second, for all the loops that have these `commons`. `sent` counts all
   // that this loop's links have sent.
   BandwidthCap(Scheduler& scheduler, std::uint64_t rate, LoopCommons& commons,
                std::function<std::uint64_t()> sent);
 
   bool has_room();
-  // Pays for a new session ahead, so that a crowd cannot come in before any of it counts.
-  void admit();
-  // This must outlive both results.
-  std::shared_ptr<Turns> make_turns();
+  // This must outlive the result.
   std::unique_ptr<Pipe> meter(std::unique_ptr<Pipe> pipe, std::shared_ptr<Turns> turns);
 
  private:
@@ -42,6 +62,7 @@ class BandwidthCap {
   const std::uint64_t rate_;
   Clock& sending_;
   Clock& receiving_;
+  std::atomic<std::size_t>& parts_;
   const std::function<std::uint64_t()> sent_;
   LoopCommons::Overhead& overhead_;
   // How much of what its links have sent, or are about to, has been paid for or put in `overhead_`.

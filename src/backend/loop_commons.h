@@ -59,6 +59,7 @@ class LoopCommons {
   // See BandwidthCap.
   std::atomic<Time> sending_paid_until = Time::min();
   std::atomic<Time> receiving_paid_until = Time::min();
+  std::atomic<std::size_t> capped_services = 0;
   struct Overhead {
     std::mutex mutex;
     std::uint64_t unpaid = 0;

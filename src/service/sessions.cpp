@@ -151,7 +151,7 @@ bool Sessions::backed_up(std::uint16_t port) const {
 }
 
 bool Sessions::has_room(std::uint16_t port) const {
-  if (commons_.is_at_cap()) return false;
+  if (is_at_cap()) return false;
   // With no port that keeps up, the points may as well turn visitors away themselves.
   const auto stalled = [](const auto& offer) { return offer.second.backend->backed_up(); };
   if (const auto offer = offers_.find(port); offer != offers_.end()) {
@@ -165,7 +165,7 @@ bool Sessions::has_room(std::uint16_t port) const {
 
 bool Sessions::can_promise(std::uint16_t port) const {
   // A promised stream may send a whole window before it can be asked to hold back.
-  if (budget_.is_short() || commons_.is_at_cap()) return false;
+  if (budget_.is_short() || is_at_cap()) return false;
   const Offer& offer = offers_.at(port);
   return offer.backend->is_ready() &&
          (offer.room ? offer.room->can_reserve() : room_.can_reserve());
@@ -187,7 +187,7 @@ void Sessions::expect(const Promise& promise) {
   const wire::SessionId& id = promise.greeting.ticket.id;
   promises_.put(id, promise, session::kPastResuming);
   if (promise.greeting.verdict == wire::Greeted::kPortOpen) reserve(id, promise.port);
-  if (commons_.cap) commons_.cap->admit();
+  if (cap_) cap_->admit();
 }
 
 void Sessions::note_greeting(const wire::SessionId& id, const Digest& transcript) {
@@ -217,7 +217,7 @@ HostTunnel* Sessions::begin(const Promise& promise) {
   Entry& session = sessions_[greeting.ticket.id];
   ++commons_.count;
   session.client = client;
-  if (commons_.cap) session.turns = commons_.cap->make_turns();
+  if (cap_) session.turns = cap_->make_turns();
   session.alias = commons_.servers.commons->claim_alias(random_);
   session.tunnel = std::make_unique<HostTunnel>(loop_, budget_, greeting);
   if (!is_steady()) session.tunnel->act_as_legacy();
@@ -277,7 +277,7 @@ void Sessions::open(Entry& session, wire::StreamId stream, std::uint16_t port) {
   if (!awaited) release_promise(session);
   const bool is_first = session.tunnel->streams() <= 1;
   // A session that was idle would add a turn to each round, as a new one does.
-  if (awaited && is_first && commons_.is_at_cap()) return session.tunnel->refuse(stream, true);
+  if (awaited && is_first && is_at_cap()) return session.tunnel->refuse(stream, true);
   OpenFiles::Lease file = take_room(offer->second, awaited, is_first);
   if (!file) return session.tunnel->refuse(stream, true);
 

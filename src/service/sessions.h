@@ -22,8 +22,6 @@ struct SessionCommons {
   PortHealth::Servers servers;
   std::optional<BandwidthCap> cap;
   std::size_t count = 0;
-
-  bool is_at_cap() { return cap && !cap->has_room(); }
 };
 
 // A session whose greeting has left, and which the client may therefore take to exist.
@@ -54,7 +52,9 @@ class Sessions {
         commons_(commons),
         budget_(&commons.budget),
         room_(commons.room),
-        promises_(loop, kMostPromises) {}
+        promises_(loop, kMostPromises) {
+    if (commons.cap) cap_ = std::make_unique<BandwidthCap::Part>(*commons.cap);
+  }
   ~Sessions();
 
   // Open streams stay as they are. Health checks ask for the site of that `address`.
@@ -159,6 +159,7 @@ class Sessions {
     bool closing = false;
   };
 
+  bool is_at_cap() const { return cap_ && !cap_->has_room(); }
   void review_ailment();
   HostTunnel* begin(const Promise& promise);
   void reserve(const wire::SessionId& reservation, std::uint16_t port);
@@ -179,6 +180,7 @@ class Sessions {
   SessionCommons& commons_;
   SessionBudget budget_;
   StreamRoom::Part room_;
+  std::unique_ptr<BandwidthCap::Part> cap_;
   std::map<std::uint16_t, Offer> offers_;
   std::optional<std::string> ailment_;
   Readers clients_;

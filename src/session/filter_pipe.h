@@ -14,6 +14,7 @@ class FilterPipe : public Pipe {
   void when_reset(Task task) override { pipe_->when_reset(std::move(task)); }
   bool is_spent() const override { return pipe_->is_spent(); }
   bool misses_nothing() override { return pipe_->misses_nothing(); }
+  void note_sender_gone() override { pipe_->note_sender_gone(); }
   void shut_down_writing() override { pipe_->shut_down_writing(); }
   void finish() override { pipe_->finish(); }
   Delivery delivery() const override { return pipe_->delivery(); }

@@ -66,6 +66,8 @@ class Pipe : public StreamSide {
   // For when its stream is cut: whether it has every receipt that it wants, and awaits no more
   // bytes.
   virtual bool misses_nothing() { return false; }
+  // What is still to be written is the last of a stream whose far side has gone.
+  virtual void note_sender_gone() {}
   // Its last read would block only because a gate is shut, so more may come even after a reset.
   virtual bool is_gated() const { return false; }
   // It has been reset, and is known to have no more to give. That reset then needs no credit.

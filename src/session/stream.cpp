@@ -164,6 +164,7 @@ bool Stream::pauses_for_receipt(Time now) {
 }
 
 void Stream::write_out() {
+  if (is_cut()) pipe_->note_sender_gone();
   while (!inbox_.empty() && !pipe_full_ && !splice_.is_broken(kNear)) {
     const Transfer written = pipe_->write(inbox_.front());
     if (written.status == Transfer::kDone) {

@@ -24,7 +24,8 @@ struct CappedSession : testing::Test {
   LoopCommons commons;
   std::uint64_t sent = 0;
   BandwidthCap cap{world.clock, kRate, commons, [this] { return sent; }};
-  std::shared_ptr<BandwidthCap::Turns> turns = cap.make_turns();
+  BandwidthCap::Part part{cap};
+  std::shared_ptr<BandwidthCap::Turns> turns = part.make_turns();
   sim::Talk& talk = world.open(true);
 };
 
@@ -52,7 +53,7 @@ TEST_F(CappedSession, ItsStreamsTakeTurns) {
 
 TEST_F(CappedSession, KeepsABackendsLastBytesAheadOfItsReset) {
   world.clock.advance(1s);
-  for (int i = 0; i < 40; ++i) cap.admit();
+  for (int i = 0; i < 40; ++i) part.admit();
   talk.backend.write(10'000);
   talk.visitor.write(100'000);
   talk.backend.crash();
@@ -70,6 +71,41 @@ TEST_F(CappedSession, KeepsAVisitorsLastBytesThoughItsClientLeaves) {
   world.client.reset();
   world.clock.advance(60s);
   EXPECT_EQ(talk.backend.received, 50'000U);
+}
+
+TEST_F(CappedSession, HoldsNothingForAVisitorWhoHasLeft) {
+  world.clock.advance(1s);
+  talk.visitor.write(10 * kRate);
+  world.clock.advance(1s);
+  ASSERT_LT(talk.backend.received, 2 * kRate);
+  talk.visitor.crash();
+  world.clock.advance(1s);
+  EXPECT_EQ(talk.backend.received, 10 * kRate);
+  EXPECT_TRUE(talk.backend.saw_reset);
+}
+
+TEST_F(CappedSession, ShortMessagesCostTheirCells) {
+  for (int message = 0; message < 10'000; ++message) {
+    talk.backend.write(40);
+    world.clock.advance(2ms);
+    sent = world.circuit->sent_by(1) * kCellSize;
+  }
+  EXPECT_LT(sent, 22 * kRate);
+  world.clock.advance(1s);
+  EXPECT_EQ(talk.visitor.received, talk.backend.written);
+}
+
+TEST_F(CappedSession, ACrowdAtOneServiceLeavesAnotherItsPart) {
+  BandwidthCap::Part other(cap);
+  int admitted = 0;
+  for (int step = 0; step < 1000; ++step) {
+    world.clock.advance(10ms);
+    while (part.has_room()) part.admit();
+    ASSERT_FALSE(cap.has_room());
+    for (; other.has_room(); ++admitted) other.admit();
+  }
+  // A quarter of the cap, at 6 kB each.
+  EXPECT_NEAR(admitted, 40, 2);
 }
 
 TEST_F(CappedSession, KeepsHalfOfTheCapThoughOverheadAloneIsOverIt) {
@@ -102,7 +138,7 @@ TEST_F(CappedSession, TheOverheadOfAllLoopsTogetherTakesHalfOfTheCapAtMost) {
 TEST_F(CappedSession, ACrowdIsCountedAsItComesAndByEveryLoop) {
   BandwidthCap other_loop(world.clock, kRate, commons, [] { return 0; });
   int admitted = 0;
-  for (; cap.has_room(); ++admitted) cap.admit();
+  for (; cap.has_room(); ++admitted) part.admit();
   EXPECT_LT(admitted, 16);
   EXPECT_FALSE(other_loop.has_room());
 }
