@@ -16,19 +16,23 @@
 namespace lh {
 namespace {
 
+using Trial = Membership::Trial;
+
 // For a process that has the lock to open its control socket, or for another replacement to end.
 constexpr Duration kLongestTurn = 120s;
 constexpr Duration kLookGap = 20ms;
 constexpr Duration kFeedGap = 500ms;
 // For one more service to catch up.
 constexpr Duration kLongestStandstill = 30s;
-// For services that were held back to publish, while the lender still serves them.
+// Once it is decided: for one more service to take over, while the lender still serves it.
 constexpr Duration kLongestOverlap = 5s;
 
 // Why this host cannot stand in for the lender, for one service, whatever the network does.
 std::optional<std::string> defect(const Json& before, const Json& now) {
-  if (before["settled"] != true) return std::nullopt;
-  if (now["can_sign"] != true) return "there is no signing key for this period";
+  // Nothing would be left running in its place.
+  if (before.value("stopping", false)) return std::nullopt;
+  if (now["can_sign"] != true && before["can_sign"] == true)
+    return "there is no signing key for this period";
   Json doubtful = now["ailing"];
   doubtful.update(now["unjudged"]);
   for (const auto& [port, ailment] : doubtful.items()) {
@@ -39,7 +43,10 @@ std::optional<std::string> defect(const Json& before, const Json& now) {
 }
 
 std::optional<std::string> shortfall(const Json& before, const Json& now) {
-  if (before["settled"] != true || now["settled"] == true) return std::nullopt;
+  // A host may take visits though it is not sure of being published.
+  const bool is_level = before["settled"] != true &&
+                        (!before.value("takes_visits", false) || now["takes_visits"] == true);
+  if (is_level || now["settled"] == true) return std::nullopt;
   return now.value("trouble", "it is not reachable");
 }
 
@@ -82,6 +89,8 @@ Json standing_of(Host& host) {
     // A lack of clients does not count, since the new lists apply only once it has succeeded.
     if (!running.sessions().ailment()) service.erase("unwell");
     service["settled"] = running.settled();
+    service["takes_visits"] = running.takes_visits();
+    service["stopping"] = running.is_stopping();
     service["run"] = running.instance().start;
     service.update(access_to(host, service["name"]));
     service["passed"] = running.sessions().passed_checks();
@@ -106,8 +115,10 @@ Replacement::Replacement(SystemLoop& loop, Host& host, Loan& loan)
     const std::string name = now["name"];
     Service& own = host.require(name);
     own.hold_back(true);
-    unchecked_.insert(name);
-    if (before == before_.end()) continue;
+    if (before == before_.end()) {
+      held_back_.insert(name);
+      continue;
+    }
     const Json& was = before->second;
     try {
       check_generation(name, was.at("generation"), now["generation"]);
@@ -117,10 +128,12 @@ Replacement::Replacement(SystemLoop& loop, Host& host, Loan& loan)
     own.note_replaced(was.at("run"));
     own.sessions().take_word(was.at("passed").get<std::vector<std::string>>());
     // Its descriptor would shut the lender or its visitors out, or let strangers in.
-    if (supersedes(now, was) || was.at("private") != now["private"] ||
-        was.contains("any_key") != now.contains("any_key")) {
-      held_back_.insert(unchecked_.extract(name));
-    }
+    const bool changes_access = supersedes(now, was) || was.at("private") != now["private"] ||
+                                was.contains("any_key") != now.contains("any_key");
+    changes_access_ |= changes_access;
+    // A lender that is unwell would give way even to one on trial.
+    (changes_access || was.contains("unwell") ? held_back_ : unchecked_).insert(name);
+    own.set_trial(was.at("reachable") == true ? Trial::kPublishing : Trial::kStandingBy);
   }
   lender_.on_answer = [this](const Json& answer) {
     if (answer.contains("leaving")) note_lender_left();
@@ -150,7 +163,7 @@ void Replacement::look() {
       why = fmt::format("service '{}': {}", service.value("name", ""), *lack);
     has_defect |= own.has_value();
   }
-  // One that then failed would have taken visits, and would end their streams.
+  // One that is bound to fail need not trouble the network.
   if (!has_defect && !unchecked_.empty()) {
     release(unchecked_);
     fewest_behind_ = SIZE_MAX;
@@ -161,13 +174,14 @@ void Replacement::look() {
     return on_dismissed();
   }
   if (behind == 0) {
-    deadline_ = began + (held_back_.empty() ? 0s : kLongestOverlap);
+    deadline_ = began + kLongestOverlap;
+    fewest_behind_ = SIZE_MAX;
     if (!commit()) return;
     return next_look_.start(0s, [this] { look(); });
   }
-  if (watchdog_ && behind < fewest_behind_) {
+  if (behind < fewest_behind_ && (watchdog_ || !changes_access_)) {
     fewest_behind_ = behind;
-    deadline_ = began + kLongestStandstill;
+    deadline_ = began + (watchdog_ ? kLongestStandstill : kLongestOverlap);
   }
   if (began >= deadline_) return on_failed(why);
   // With thousands of services a look takes a while, and must leave the loop most of its time.
@@ -189,6 +203,7 @@ bool Replacement::commit() {
     return false;
   }
   watchdog_.reset();
+  for (const std::string& name : host_.names()) host_.require(name).set_trial(Trial::kNone);
   release(unchecked_);
   release(held_back_);
   return true;

@@ -36,7 +36,8 @@ Loan borrow_folder(const Path& state, std::size_t services);
 // ports, its instance's `run`, and `access_to` it.
 Json standing_of(Host& host);
 
-// Waits until this host does all that the lender did, and then tells that to leave.
+// Waits until this host could do all that the lender does, takes its visits only once nothing can
+// fail any more, and then tells it to leave.
 class Replacement {
  public:
   // Takes the loan's connection and watchdog. Its terms' `services` are the lender's `standing_of`.
@@ -73,6 +74,8 @@ class Replacement {
   // until all that this machine alone can show is well.
   std::set<std::string> held_back_;
   std::set<std::string> unchecked_;
+  // The lender serves somebody on terms that have ended, so it must leave soon.
+  bool changes_access_ = false;
   std::size_t fewest_behind_ = SIZE_MAX;
   Time deadline_;
   Timer next_look_{loop_};

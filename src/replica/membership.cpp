@@ -79,10 +79,22 @@ void Membership::set_fitness(Fitness fitness) {
   decide();
 }
 
+void Membership::set_trial(Trial trial) {
+  trial_ = trial;
+  // Any host that has started since its lookup has knocked here, so it needs no other.
+  if (role_ == Role::kStandingBy) role_ = Role::kLooking;
+  decide();
+}
+
+bool Membership::publishes_on_trial() const {
+  return trial_ == Trial::kPublishing && !is_leaving(self_.priority);
+}
+
 void Membership::review_fitness() {
   const Sibling* better = better_listed();
   wire::Priority priority = self_.priority;
   priority.fitness = better != nullptr ? Fitness::kUnwell : fitness_;
+  if (trial_ != Trial::kNone) priority.fitness = std::min(priority.fitness, Fitness::kUnwell);
   // No fitness is lower than that of one which is unwell too, so it ceases to share with that.
   // Until that one has come level with it, this would make it the one to serve.
   priority.shared =
@@ -231,7 +243,7 @@ wire::Knock Membership::knock_for(const InstanceId& id) const {
 wire::Knock Membership::knock_for(const Instance& entry) const {
   wire::Knock knock{.from = self_,
                     .serving = role_ == Role::kServing && listed_,
-                    .publishing = may_publish() && !stuck_,
+                    .publishing = (may_publish() || publishes_on_trial()) && !stuck_,
                     .your_version = entry.version,
                     .you_expire = entry.expires.has_value(),
                     .revocations = revocations().page(0),
@@ -511,7 +523,8 @@ bool Membership::must_hear(const Sibling& sibling) const {
 }
 
 bool Membership::may_publish() const {
-  if (role_ != Role::kLooking) return role_ == Role::kServing || must_stand_in();
+  if (role_ == Role::kServing) return true;
+  if (role_ == Role::kStandingBy && !publishes_on_trial()) return must_stand_in();
   return is_informed() && !any_of(siblings_, std::bind_front(&Membership::must_hear, this));
 }
 

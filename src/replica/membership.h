@@ -23,6 +23,10 @@ class Membership {
   enum class Role : std::uint8_t { kLooking, kServing, kStandingBy };
   // What this instance has itself found of another.
   enum class Liveness : std::uint8_t { kUnknown, kAlive, kSilent };
+  // Of an instance whose process may yet fail to replace another. It counts as unwell, so it takes
+  // no visits from one that is well. If that one serves, it publishes all the same, to show that it
+  // could take its place.
+  enum class Trial : std::uint8_t { kNone, kStandingBy, kPublishing };
   // Counts the changes that the others should hear of.
   using Edition = std::uint64_t;
 
@@ -81,6 +85,7 @@ class Membership {
   void note_absence(bool was_long);
   // It is taking the place of that run of its host, which is therefore no clone.
   void note_replaced(std::uint32_t start) { replaced_ = start; }
+  void set_trial(Trial trial);
 
   // What the directories say. `merge` returns whether the descriptor has all that it would publish.
   bool merge(const DescriptorContents& shown);
@@ -111,6 +116,7 @@ class Membership {
   bool is_newcomer() const {
     return starting_ && !replaces_ && precedence_ != Precedence::kTakeOver;
   }
+  Trial trial() const { return trial_; }
   const Instance& self() const { return self_; }
   // For an instance with that precedence which follows it in this process.
   std::optional<FormerRank> rank_for(Precedence next) const;
@@ -208,6 +214,7 @@ class Membership {
   void seek_leader_of(const Sibling& idle);
   bool is_first() const;
   bool must_stand_in() const;
+  bool publishes_on_trial() const;
   bool must_hold_back(const Sibling& sibling) const;
   bool is_informed() const { return looked_ && (fitness_known_ || siblings_.empty()); }
   void look();
@@ -235,6 +242,7 @@ class Membership {
   // The last that it has dropped, of any host. Another host may still list them.
   std::vector<InstanceId> ended_runs_;
   std::optional<std::uint32_t> replaced_;
+  Trial trial_ = Trial::kNone;
   std::uint64_t meetings_ = 0;
 
   Role role_ = Role::kLooking;

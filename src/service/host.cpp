@@ -65,6 +65,7 @@ Host::Host(Loop& loop, const Options& options)
       reminder_(loop),
       pulse_(loop) {
   loop_commons()->add_loop(id());
+  commons_.saved.hold(on_trial_);
   if (options.bandwidth > 0) {
     commons_.sessions.cap.emplace(loop, options.bandwidth, *loop_commons(),
                                   [this] { return origin_.sent_bytes(); });
@@ -298,6 +299,7 @@ void Host::inherit(const ServiceConfig& config, GuestList guests, ClientDecision
 
 void Host::take_place() {
   on_trial_ = false;
+  commons_.saved.hold(false);
   for (auto& [name, entry] : services_) entry.clients->take_place();
 }
 

@@ -72,7 +72,17 @@ void SavedServices::want(const std::string& name, Bytes content) {
   const Digest digest = hash("saved service", {content});
   if (!mark_ || std::exchange(wanted_[name], digest) == digest) return;
   unwritten_[name] = std::move(content);
-  if (!writer_) writer_.emplace(scheduler_).start(kGather, [this] { write_next(); });
+  write_soon();
+}
+
+void SavedServices::hold(bool held) {
+  held_ = held;
+  write_soon();
+}
+
+void SavedServices::write_soon() {
+  if (held_ || writer_ || unwritten_.empty()) return;
+  writer_.emplace(scheduler_).start(kGather, [this] { write_next(); });
 }
 
 void SavedServices::write_next() {

@@ -34,9 +34,12 @@ class SavedServices {
   std::optional<SavedService> read(const std::string& name);
   void save(const std::string& name, SavedService service);
   void erase(const std::string& name) { want(name, {}); }
+  // While this process may yet fail to replace another, the files are that one's, and none changes.
+  void hold(bool held);
 
  private:
   void want(const std::string& name, Bytes content);
+  void write_soon();
   void write_next();
   void erase_unclaimed();
 
@@ -48,7 +51,8 @@ class SavedServices {
   // has only been read has a blank digest.
   std::map<std::string, Digest> wanted_;
   std::map<std::string, Bytes> unwritten_;
-  // While there is any.
+  bool held_ = false;
+  // While there is any, unless they are held.
   std::optional<Timer> writer_;
   Timer sweep_{scheduler_};
   Lifetime lifetime_;

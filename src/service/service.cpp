@@ -107,6 +107,11 @@ void Service::hold_back(bool held) {
   follow_points();
 }
 
+void Service::set_trial(Membership::Trial trial) {
+  membership_.set_trial(trial);
+  siblings_.review_soon();
+}
+
 bool Service::has_descriptor() const {
   if (siblings_.superseded() || held_back_) return false;
   if (retirement()) return network_.online();
@@ -252,7 +257,8 @@ bool Service::is_replaced() const {
 void Service::follow_role() {
   if (shut_) return update_descriptor();
   const Role role = membership_.role();
-  if (role != Role::kLooking && role != role_ && !is_stopping()) {
+  const bool is_passing = role == Role::kLooking || membership_.trial() != Membership::Trial::kNone;
+  if (!is_passing && role != role_ && !is_stopping()) {
     const Role before = std::exchange(role_, role);
     if (before != Role::kLooking) {
       close_seat_points();

@@ -96,6 +96,7 @@ class Service {
   // the loop has run can it be held.
   void hold_back(bool held);
   void note_replaced(std::uint32_t start) { membership_.note_replaced(start); }
+  void set_trial(Membership::Trial trial);
   void renew_points() { points_.renew(); }
   // Tells its points that it is ending.
   void withdraw() { points_.withdraw(); }
@@ -108,6 +109,8 @@ class Service {
   bool standing_by() const {
     return membership_.role() == Membership::Role::kStandingBy && !is_stopping() && !shut_;
   }
+  // From those who can find it.
+  bool takes_visits() const { return serving() && points_.working(points_.listed()) > 0; }
   // A visit would reach it now. Every report of that comes from here.
   bool reachable() const { return !trouble() && !retirement(); }
   // It is reachable, or stands by for a host that has its entry, or lacks only a place in the
@@ -161,6 +164,8 @@ class Service {
   const std::optional<wire::Retirement>& retirement() const { return identity_.terms().retirement; }
   LoopCommons& loops() const { return *commons_.sessions.servers.commons; }
   bool has_descriptor() const;
+  // It is on trial, and has yet to show that it can publish.
+  bool owes_proof() const;
   bool drains_alone() const;
   void shut();
   Publisher::Options publishing();

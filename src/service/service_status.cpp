@@ -40,6 +40,11 @@ Json describe(const InstanceId& id, const wire::Priority& priority, bool serving
           {"state", silent ? "silent" : kStates.at(static_cast<std::size_t>(priority.fitness))}};
 }
 
+std::string not_published(const Publisher::Status& published) {
+  return "its descriptor is not published" +
+         (published.trouble.empty() ? "" : ": " + published.trouble);
+}
+
 }  // namespace
 
 std::optional<std::string> RevocationReach::doubt_of_allow() const {
@@ -178,6 +183,8 @@ std::optional<std::string> Service::trouble() const {
     if (published.findable) return std::nullopt;
     return "its retirement is not published: " + origin_.trouble().value_or(published.trouble);
   }
+  if (standing_by() && owes_proof())
+    return origin_.trouble().value_or(not_published(publisher_.status()));
   if (standing_by()) return "another host with the same key is serving it, so this one stands by";
   if (points_.working(points_.listed()) == 0) {
     return origin_.trouble().value_or("it has no working introduction point");
@@ -197,14 +204,18 @@ std::optional<std::string> Service::trouble() const {
   if (published.findable || (has_last && points_.working(found_) > 0)) {
     return std::nullopt;
   }
-  return "its descriptor is not published" +
-         (published.trouble.empty() ? "" : ": " + published.trouble);
+  return not_published(published);
+}
+
+// A seat that cannot write still shows what it was sent, so to be listed there is no proof.
+bool Service::owes_proof() const {
+  return membership_.trial() == Membership::Trial::kPublishing && found_.empty();
 }
 
 bool Service::settled() const {
   if (held_back_) return retirement() ? network_.online() : points_.working(points_.listed()) > 0;
   const auto why = trouble();
-  return !why || (standing_by() && membership_.introduced()) || why == left_out();
+  return !why || (standing_by() && membership_.introduced() && !owes_proof()) || why == left_out();
 }
 
 std::optional<std::string> Service::warning() const {

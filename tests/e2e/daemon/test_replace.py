@@ -13,8 +13,8 @@ from pathlib import Path
 
 import pytest
 from harness import BINARY, PATIENCE, Host, echo, eventually, read_all, read_exactly, run
+from harness.arcs import Arc
 from harness.enclosed import needs_root
-from harness.known import known_issue, promised
 from harness.replicas import Replicas, service_of, visit
 from harness.valves import Valve
 from daemon.test_failed_writes import failing
@@ -160,6 +160,25 @@ def test_one_that_fails_has_shut_no_visitor_out(lab, site, old, client, change):
     assert new.wait() == 1 and visit(client, site.address).by == "old"
 
 
+def test_a_host_that_is_not_reachable_is_not_replaced_by_one_with_a_worse_backend(lab, site):
+    valve = Valve(lab)
+    valve.hold()
+    old = site.start("old", *valve.flags)
+    eventually(lambda: old.status().get("pid"))
+    new = site.replace(old, "new", f"--port=81=127.0.0.1:{lab.port()}", *Valve(lab).flags)
+    eventually(lambda: not (old.running() and new.running()))
+    assert old.running() and new.wait() == 1
+    assert "the backend of port 81 is down" in new.log.read_text()
+
+
+def test_one_that_cannot_publish_leaves_the_old_one(lab):
+    arc = Arc(lab)
+    arc.refuse_writes(*arc.seats)
+    refused = run("restart", "--state", arc.host.state, status=1)
+    assert "its descriptor is not published" in refused.stderr
+    assert arc.client.get(arc.address) == b"hello"
+
+
 def test_a_port_that_was_down_excuses_no_other(lab, site, client):
     down = f"--port=81=127.0.0.1:{lab.port()}"
     old = site.start("old", down, f"--port=7={lab.backend(echo).target}")
@@ -176,7 +195,6 @@ def test_one_that_cannot_open_its_control_socket_leaves_the_old_one(site, old, c
     eventually(lambda: visit(client, site.address).by == "old")
 
 
-@known_issue
 def test_one_that_fails_at_its_last_step_resets_no_stream(lab, site, old, client):
     """It publishes first, so a visitor may find it."""
     late = failing("listen", None, "error=EROFS")
@@ -191,8 +209,17 @@ def test_one_that_fails_at_its_last_step_resets_no_stream(lab, site, old, client
     for stream in streams:
         with suppress(ConnectionError):
             whole += echoes(stream)
-    with promised():
-        assert whole == len(streams)
+    assert whole == len(streams)
+
+
+def test_one_that_fails_leaves_the_stored_points(lab, site, old):
+    points = old.state / "points" / "default"
+    eventually(points.exists, "the points to be stored")
+    new = site.replace(old, "new", f"--port=81=127.0.0.1:{lab.port()}")
+    has_borrowed(new, old)
+    time.sleep(2)
+    new.stop()
+    assert points.exists()
 
 
 @pytest.mark.parametrize("end", [signal.SIGKILL, signal.SIGTERM])
