@@ -1,14 +1,19 @@
 """A backend a round trip away, whose kernel answers for it when it has no room or has hung."""
 
 import os
+import select
 import signal
+import socket
 import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
 
 import pytest
-from harness import Host, SocksError, eventually, read_exactly
+from harness import Host, SocksError, eventually, read_all, read_exactly
+from harness.known import known_issue, promised
 from harness.replicas import service_of, serving
 from harness.servers import running
 
@@ -36,6 +41,15 @@ def answer(stream):
         stream.sendall(b"hello")
 while True:
     threading.Timer(1, answer, server.accept()[:1]).start()
+"""
+# It answers once its visitor has finished, so the host's end of each connection lingers.
+CLOSES_LAST = """
+import contextlib, socket
+server = socket.create_server(("", 80), backlog=500)
+while True:
+    with server.accept()[0] as stream, contextlib.suppress(OSError):
+        stream.recv(1)
+        stream.sendall(b"hello")
 """
 CHAT = """
 import http.server
@@ -94,6 +108,31 @@ def test_a_distant_backend_with_room_takes_a_whole_crowd(lab):
         tries = [crowd.submit(lambda: client.connect(address).close()) for _ in range(150)]
     errors = {it.exception().code for it in tries if it.exception()}
     assert not errors
+
+
+@known_issue
+def test_one_visitors_short_connections_leave_a_source_port_for_another(lab):
+    _, backend = start_far_away(lab, CLOSES_LAST)
+    network = lab.network(relays=12, authorities=1)
+    host, client = lab.host(network, {80: backend}), lab.client(network)
+    address = host.address
+    eventually(lambda: host.status()["healthy"])
+
+    def is_served(user):
+        with suppress(SocksError), client.connect(address, 80, user) as stream:
+            stream.shutdown(socket.SHUT_WR)
+            return bool(select.select([stream], [], [], 10)[0]) and read_all(stream) == b"hello"
+        return False
+
+    # This is the namespace that the test has moved to.
+    ports = Path("/proc/sys/net/ipv4/ip_local_port_range")
+    ports.write_text("61000 61099")
+    for _ in range(100):
+        is_served("heavy")
+    # The test's own ports are on loopback, where the kernel frees them after a second.
+    time.sleep(3)
+    with promised():
+        assert is_served("other")
 
 
 def test_one_sessions_queue_keeps_no_other_visitor_waiting(lab):
