@@ -15,3 +15,4 @@ published port keep their own limit.
 After a program that succeeded, `run` still waits without a limit, since its status rests on the receipt.
 
 **Test.** `test_run_waiting.py::test_run_ends_if_its_program_fails_and_a_backend_never_reads`.
+For what is left, `test_open_run_hangs.py::test_run_ends_if_its_program_succeeds_and_a_backend_never_reads` is expected to fail.

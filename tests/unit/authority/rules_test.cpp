@@ -280,6 +280,27 @@ TEST_F(Rules, SoIsOneThatCannotStore) {
   EXPECT_FALSE(ring()->has(seats[0]));
 }
 
+// A known issue: the promise is expected to fail.
+TEST_F(Rules, TheNextRingCanSeatThreeWhoseStoresFailedOneByOne) {
+  found(30);
+  const auto seats = ring()->seats(0);
+  for (const NodeId& failed : std::span(seats).first(3)) {
+    cannot_store_.insert(failed);
+    unsure_.insert(failed);
+    run(90s);
+    ASSERT_TRUE(ring()->arcs_of(failed).empty());
+  }
+  const Period before = ring()->period();
+  while (ring()->period() == before) run(1s);
+  run(3min);
+  std::size_t stuck = 0;
+  for (std::size_t arc = 0; arc < ring()->arcs(); ++arc) {
+    const auto has_failed = [this](const NodeId& id) { return cannot_store_.contains(id); };
+    if (std::ranges::count_if(ring()->seats(static_cast<Arc>(arc)), has_failed) == 3) ++stuck;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stuck, 0U), "stuck");
+}
+
 TEST_F(Rules, SeatsThatCannotStoreStillCountTowardsAFetch) {
   found(24);
   for (const NodeId& seat : ring()->seats(0)) cannot_store_.insert(seat);

@@ -169,6 +169,22 @@ TEST_F(QuotaTest, DaysThatWereCountedUnderAFalseDateKeepTheirAges) {
   EXPECT_FALSE(quota_->spent());
 }
 
+// A known issue: the promise is expected to fail.
+TEST_F(QuotaTest, AStartWithTheClockFarBehindCanWipeWhatItUsed) {
+  const WallTime date = scheduler_.wall();
+  scheduler_.wall_at_start -= 60 * 24h;
+  restart();
+  quota_->correct_date(date);
+  traffic_.received = kMost / 2;
+  scheduler_.advance(1s);
+  const std::uint64_t used = quota_->used();
+  ASSERT_GT(used, 0U);
+  scheduler_.wall_at_start += 60 * 24h;
+  restart();
+  quota_->correct_date(scheduler_.wall());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(quota_->used(), used), "used");
+}
+
 TEST_F(QuotaTest, AMonthThatTheNetworkConfirmsHasPassed) {
   restart();
   traffic_.received = kMost;

@@ -1,0 +1,19 @@
+"""An open bug: a relay judges the network by a roster that nobody is left to change."""
+
+import json
+
+from harness import eventually, known_issue, promised, run
+
+
+@known_issue
+def test_the_network_is_not_usable_for_the_last_relay(lab):
+    network = lab.network(relays=12, authorities=1)
+    last = network.relays()[0]
+
+    def is_usable():
+        return json.loads(run("network", "status", "--json", "--state", last.state).stdout)["usable"]
+
+    eventually(is_usable)
+    network.kill(*(node for node in network.nodes() if node.name != last.name))
+    with promised():
+        eventually(lambda: not is_usable(), "it to notice", 20)
