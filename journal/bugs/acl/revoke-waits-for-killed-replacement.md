@@ -13,3 +13,4 @@
 **Left.** A host that has had a replacement's answer, but never its knock, still waits. `--forget-silent` ends that. So does a host of 0.4.1.
 
 **Test.** `MembershipTest.NoRevocationWaitsForTwoRunsThatWereKilledInTheMiddleOfAReplacement` and `MembershipTest.NoRevocationWaitsForASuccessorThatFailed`.
+For what is left, `MembershipTest.ARevocationCanWaitForAKilledReplacementThatNeverKnocked` is expected to fail.

@@ -15,3 +15,4 @@ The client cannot tell that attack from a thief who silences the arc to keep its
 **Cost.** After two minutes with no word from an arc, its services take no new connections, even on open sessions.
 
 **Tests.** `StolenKeys.WithNoWordFromTheSeatsNoConnectionIsMadeAndNoStreamCut`, `KeyWatchTest.DirectoriesThatCannotBeAskedConfirmNothingAndEndNothing`.
+For what is left, `SilentSeats.CanKeepAConnectedVisitorFromANewStream` is expected to fail.

@@ -2,9 +2,9 @@
 
 **Found by** a model reader.
 
-**How it showed.** SIGTERM is promised to let streams finish. An upload whose last bytes came 2 s after it got no answer. This was listed as a limit, with no test.
+**How it showed.** SIGTERM is promised to let streams finish. An upload whose last bytes came 5 s after it got no answer. This was listed as a limit, with no test.
 
-**Cause, as read.** Not traced. The drop's server runs in the host's own process, and has no `restart`.
+**Cause, as read.** `receive` drains for a fixed 2 s, and has neither `--drain` nor `restart`.
 
 **Open.** No attempt has been made yet.
 

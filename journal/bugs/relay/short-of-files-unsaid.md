@@ -9,3 +9,4 @@
 **Fix.** The relay is unhealthy while it is that full, and names the limit. **The client's side is open:** the roster calls such guards up, so it draws no other.
 
 **Test.** `test_relay_limits.py::test_a_guard_that_has_no_file_for_another_user_says_so`, which failed without the fix.
+For what is left, `test_open_full_guards.py::test_a_client_whose_guards_have_no_file_for_it_does_not_blame_its_own_line` is expected to fail.

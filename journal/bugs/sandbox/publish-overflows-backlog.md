@@ -15,3 +15,4 @@ is reset before its end leaves the queue.
 called `busy`. Past the limit of open files, visitors are reset.
 
 **Test.** `test_run.py::test_a_burst_waits_for_room_in_a_published_servers_backlog`.
+For what is left, `test_open_health.py::test_a_published_server_that_is_far_behind_is_busy` is expected to fail.

@@ -1,11 +1,11 @@
-"""Open bugs: a health check fails a backend that is serving, or misses one that has frozen."""
+"""Open bugs: a host fails a backend that is serving, or misses one that is frozen or behind."""
 
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
-from harness import eventually, known_issue, promised, read_exactly, run
-from harness.clocks import jumping
+from harness import SocksError, eventually, known_issue, promised, read_exactly, run, wrong_by
 from harness.enclosed import Talk, python
 from harness.replicas import service_of
 from harness.servers import running
@@ -22,7 +22,7 @@ ONE_WORKER = """
                 stream.sendall(bytes(1 << 16))
 """
 WEB_SERVER = """
-    import ctypes, http.server, threading
+    import http.server, os, signal, threading
     class Page(http.server.BaseHTTPRequestHandler):
         protocol_version = "HTTP/1.1"
         def do_GET(self):
@@ -33,7 +33,8 @@ WEB_SERVER = """
     print("listening")
     input()
     print("freezing")
-    ctypes.PyDLL(None).pause()  # It keeps the interpreter's lock, so that no thread runs.
+    os.kill(os.getpid(), signal.SIGSTOP)
+    input()
 """
 UPLOAD = b"POST / HTTP/1.1\r\nContent-Length: 400000\r\n\r\n" + bytes(400_000)
 
@@ -119,20 +120,37 @@ def test_a_health_check_finds_a_frozen_published_server_among_uploads(lab, netwo
 
 
 @known_issue
-def test_a_frozen_published_server_is_found_with_no_health_check(lab, network, client, tmp_path):
+def test_a_frozen_published_server_is_found_with_no_health_check(lab, network, client):
     server, target = published_server(lab, client)
-    clock = tmp_path / "clock"
-    host = lab.host(network, {80: target}, env=jumping(clock))
+    hurried = wrong_by(0) | {"FAKETIME": "+0 x3", "FAKETIME_DONT_FAKE_MONOTONIC": "0"}
+    host = lab.host(network, {80: target}, env=hurried)
     assert client.get(host.address) == b""
     assert server.ask() == "freezing"
     lab.enter_context(client.connect(host.address)).sendall(b"GET / HTTP/1.1\r\n\r\n")
-    ailments = []
-    for ahead in range(6, 120, 6):
-        draft = clock.with_suffix(".new")
-        draft.write_text(f"+{ahead}")
-        draft.rename(clock)
-        time.sleep(1)
-        ailments.append(service_of(host).get("unwell"))
+    time.sleep(28)
+    ailment = service_of(host).get("unwell", "")
     host.kill()
     with promised():
-        assert any(ailments)
+        assert "accepted no connection" in ailment
+
+
+@known_issue
+def test_a_published_server_that_is_far_behind_is_busy(lab, network, client):
+    server, target = published_server(lab, client)
+    host = lab.host(network, {80: target})
+    assert client.get(host.address) == b""
+    assert server.ask() == "freezing"
+
+    def is_refused(_):
+        try:
+            lab.enter_context(client.connect(host.address))
+        except SocksError:
+            return True
+        return False
+
+    # Twice its backlog.
+    with ThreadPoolExecutor(256) as pool:
+        refused = sum(pool.map(is_refused, range(256)))
+    host.kill()
+    with promised():
+        assert refused

@@ -62,7 +62,7 @@ def test_a_restart_removes_the_unfinished_file_that_a_crash_left(lab, network, c
 def test_a_drop_that_is_told_to_stop_lets_an_upload_finish(lab, network, client, inbox):
     drop, stream = begin_tip(lab, network, client, inbox)
     drop.signal(signal.SIGTERM)
-    time.sleep(2)
+    time.sleep(5)
     answer = finish_tip(stream)
     stream.close()
     assert drop.wait() == 0

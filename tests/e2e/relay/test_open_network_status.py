@@ -11,7 +11,8 @@ def test_the_network_is_not_usable_for_the_last_relay(lab):
     last = network.relays()[0]
 
     def is_usable():
-        return json.loads(run("network", "status", "--json", "--state", last.state).stdout)["usable"]
+        said = run("network", "status", "--json", "--state", last.state).stdout
+        return json.loads(said)["usable"]
 
     eventually(is_usable)
     network.kill(*(node for node in network.nodes() if node.name != last.name))

@@ -12,7 +12,8 @@ from harness.delivery import A_WHILE, SEND_AND_END, command, narrow_listener
 
 @known_issue
 def test_a_lookup_ends_in_half_a_minute_while_the_clients_disk_is_full(lab, network):
-    address, client = lab.host(network, {80: lab.site({"/": b"hello"})}).address, lab.client(network)
+    address = lab.host(network, {80: lab.site({"/": b"hello"})}).address
+    client = lab.client(network)
     resource.prlimit(client.pid, resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
     assert client.get(address) == b"hello"
     words = ["timeout", 31, "curl", "-sS", f"http://{address}/"]

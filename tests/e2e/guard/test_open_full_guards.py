@@ -1,0 +1,27 @@
+"""An open bug: a node draws no other guards while the roster calls its own up."""
+
+import resource
+
+from guard.test_without_pins import pins_of
+from harness import eventually, known_issue, promised
+
+
+@known_issue
+def test_a_client_whose_guards_have_no_file_for_it_does_not_blame_its_own_line(lab):
+    network = lab.network(relays=24, authorities=1)
+    client = lab.client(network)
+    client.stop()
+    for guard in pins_of(client, network.relays())[:3]:
+        limits = resource.prlimit(guard.pid, resource.RLIMIT_NOFILE)
+        resource.prlimit(guard.pid, resource.RLIMIT_NOFILE, (8, limits[1]))
+        lab.callback(resource.prlimit, guard.pid, resource.RLIMIT_NOFILE, limits)
+    client.start()
+
+    def has_verdict():
+        status = client.status()
+        return status.get("healthy") or "guard" in status.get("trouble", "")
+
+    eventually(has_verdict, "it to get in, or say why not")
+    trouble = client.status().get("trouble", "")
+    with promised():
+        assert "this machine's connection" not in trouble
