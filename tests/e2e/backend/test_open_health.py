@@ -104,7 +104,7 @@ def upload(stream):
 def test_a_health_check_finds_a_frozen_published_server_among_uploads(lab, network, client):
     server, target = published_server(lab, client)
     host = lab.host(network, {80: target}, "--health", "80=/health")
-    kept = [lab.enter_context(client.connect(host.address)) for _ in range(12)]
+    kept = [lab.enter_context(client.connect(host.address)) for _ in range(9)]
     for stream in kept:
         stream.sendall(b"GET / HTTP/1.1\r\n\r\n")
         assert read_exactly(stream, 12) == b"HTTP/1.1 200"

@@ -1,9 +1,10 @@
 """An open bug: a node draws no other guards while the roster calls its own up."""
 
 import resource
+import time
 
 from guard.test_without_pins import pins_of
-from harness import eventually, known_issue, promised
+from harness import known_issue, promised
 
 
 @known_issue
@@ -16,12 +17,8 @@ def test_a_client_whose_guards_have_no_file_for_it_does_not_blame_its_own_line(l
         resource.prlimit(guard.pid, resource.RLIMIT_NOFILE, (8, limits[1]))
         lab.callback(resource.prlimit, guard.pid, resource.RLIMIT_NOFILE, limits)
     client.start()
-
-    def has_verdict():
-        status = client.status()
-        return status.get("healthy") or "guard" in status.get("trouble", "")
-
-    eventually(has_verdict, "it to get in, or say why not")
-    trouble = client.status().get("trouble", "")
-    with promised():
-        assert "this machine's connection" not in trouble
+    for _ in range(20):
+        time.sleep(1)
+        trouble = client.status().get("trouble", "")
+        with promised():
+            assert "this machine's connection" not in trouble
