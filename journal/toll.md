@@ -18,7 +18,7 @@ The plan made some services cheaper to keep out than before. A host with 2,000 s
 and the plan let an attacker pass 13 for an eighth of the old price of a fill. So the toll rests at 13 until the junk has cost 18 core-hours. That leaves less of the store for the top price, which is why there is a 19.
 
 **What is left of that fault.** Large descriptors cost eight times as much. A host with 2,000 of those, on a network of a few dozen directories, falls behind at an effort of 15, which an attacker now reaches for half a core-hour, and reached before for about 4.5.
-Any curve that charges earlier does that to somebody. Solving on the host's worker threads would move the limit by their number, and is not tried.
+Any curve that charges earlier does that to somebody. Solving [on threads](#paying-off-the-loop) moves the limit by their number.
 
 A host pays over 16 only if no lower toll would make a quorum. Otherwise two lying seats could set it to minutes of work for each service.
 
@@ -46,3 +46,61 @@ Real processes, once each, on a machine whose load was 50 to 100: 24 relays, and
 | 12 MiB | 13.0% | 0.4.1 | All, at 422 s | 280 s | It has no such key |
 
 Efforts of 18 and up were not solved on real processes.
+
+## Paying off the loop
+
+0.5.0 solved tolls on the host's loop, [which they took whole](bugs/directory/tolls-take-the-loop.md), and [paid too much](bugs/directory/host-overpays-tolls.md). The table above showed it, and we put that down to the machine.
+
+Only the chosen design was built. The others were weighed on paper.
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| Where | Threads of its own, which get 30 ms slices from a queue on the loop | Shorter slices on the loop: it could never use a second core. Whole puzzles in the threads' queue: nothing could overtake one of eight minutes, or cancel it |
+| Priority | The usual | The lowest, as for a visit's puzzles: beside one busy process that is 1.5% of a core, and the host would not be published |
+| Order | One at a time: a quorum's first, the present period first, the cheapest first | By turns: 2,000 tolls of a second would end, on average, twice as late |
+| How many queues | One for each colour | One for the host. It would use all threads for one colour's backlog, but a price learned behind one colour's guards would set when the other's see a Put |
+| A seat that has named its price | Is asked again with the work, or after 1/16 to 1/8 of a period | Never without work: a host would go on with eight minutes' work, or do without that seat, after the price had fallen |
+
+### What a shared queue can reveal
+
+No secret, circuit or solution is shared between services, and each Put has its own stem. What the services of one colour share is the time at which their work is done.
+
+- A seat can time the gap between its Toll and the paid Put. That tells it roughly how many tolls the host owes, so a large host can be told from a small one while directories charge. Seats that compare gaps can group blinded keys by host. The gap of 0.5.0 grew with the number of payers too.
+- Seats can raise one service's toll, and watch another's gap. Since the cheapest goes first, and work that no quorum needs goes last, one or two seats cannot delay a needed toll by more than a slice. Three seats of an arc can, by one toll that is no dearer than the other's, or is of an earlier period.
+- The two colours still share the machine's cores.
+
+The threat model already grants that services on one host can be linked. None of this was tried as an attack.
+
+### Measured
+
+Real processes, once each: 24 relays with 8 directories, a host and a client, all on four cores of a Xeon whose load was 30 to 110. `steady` had started.
+
+| Case | 0.5.0, as its testers measured it | Now |
+|---|---|---|
+| A reload adds 2,000 services, at a toll of 13 | At most 1 acknowledged in 200 s. Visits to the older service took over 10 s, and then got `busy` | 542 in 150 s. All 150 visits served, the slowest in 0.3 s |
+| A standby starts beside 3,500 private services | It took over 88 to 1,934 | None in 75 s, while 2,101 tolls were still owed |
+| 100 services; one seat asks 13 and the rest 8 | Over a minute | 2 s |
+| Copies of each tolled descriptor | About 12 | 7.0 |
+
+For a rollover, the directories were restarted a quarter full, so every descriptor of the next period cost 13. A client visited five random services a second, and kept one stream open.
+
+| | 400 services | 10,000 services |
+|---|---|---|
+| From the ring's announcement to the rollover | 298 s | 412 s |
+| Tolls falling due, a second | 1.5 | 27 |
+| Acknowledged by the rollover | All, 29 s before it or sooner | **951** |
+| The host's CPU meanwhile; its loop's share of a core | 386 s; 3% | About 1,200 s; 27% |
+| Visits served, until 40 and 60 s after the rollover | 1,839 of 1,839 | 2,541 of 2,541 |
+| Their median, p99 and slowest | 0.013, 0.047, 0.10 s | 0.032, 1.08, 1.82 s |
+| The open stream's longest stall | 0.03 s | 1.2 s |
+
+**10,000 services were not seen through a whole rollover.** That is about three core-hours, and the run had seven minutes of a shortened period. It shows only that a host with 9,000 tolls owed goes on serving.
+After the rollover `status` called the unpaid services unreachable, and visits reached them by the last period's descriptors. Those would have expired 206 s after it.
+
+The smaller run has the rate at which 10,000 services fall due in a period of four hours: 1.5 a second, for 112 minutes. It kept up on 1.3 cores. The larger solved 2.3 a second, so by arithmetic it needs 72 of those minutes.
+At its end `status` gave 52 to 74 minutes for the 9,000 that were left, where that rate makes it 65.
+
+ThreadSanitizer reported nothing in a host that paid for 150 services, dropped 50 in a reload and was stopped with 78 owed.
+
+**Left.** A host with `--threads` at 6 or less has three threads for each colour at most, and one colour cannot borrow the other's. Solutions are not stored, so a restart loses those that no seat has yet taken.
+Two seats that ask 16 are still paid, last of all, and can so keep the threads busy for 8 s a descriptor. Efforts of 18 and up have still not been solved on real processes.
