@@ -62,19 +62,20 @@ nginx with its defaults, on real processes. The line is made fast after 100 s, a
 
 ## What it costs
 
-Sixteen relays, a host and a client on three cores of a busy machine, three runs of each in turn. The 50 ms are from a proxy on each link.
+Sixteen relays, a host and a client on three cores of a busy machine, each release in turn. The 50 ms are from a proxy on each link.
 
 | | 0.5.0 | Now |
 |---|---|---|
-| A download with no delay, MB/s | 187, 185, 209 | 171, 198, 211 |
-| An upload | 185, 216, 205 | 190, 188, 212 |
-| A download of 100 MiB on 50 ms links | 30, 7, 28 | 29, 32, 29 |
-| An upload | 34, 34, 30 | 29, 29, 30 |
-| The client's CPU for that upload, s | 0.28, 0.25, 0.29 | 0.38, 0.36, 0.34 |
-| 20 kB on 50 ms links, from the request, ms | 369, 367, 365 | 367, 360, 371 |
-| 1 MiB | 908, 970, 1,014 | 916, 974, 914 |
+| A download with no delay, MB/s | 240, 257, 250 | 222, 243, 229 |
+| An upload | 240, 257, 248 | 246, 242, 236 |
+| 1 MiB with no delay, from the request, ms | 9, 11, 12 | 14, 13, 14 |
+| A download of 100 MiB on 50 ms links, MB/s | 27, 28 | 29, 30 |
+| An upload | 28, 29 | 28, 29 |
+| 20 kB on 50 ms links, ms | 367, 366 | 364, 368 |
+| 1 MiB | 1,012, 981 | 1,012, 1,006 |
 
-So a page takes no more round trips. An upload may be a tenth slower, and costs its client a tenth to a third more CPU, probably since each read is smaller.
+So a page takes no more round trips. Where only the processor limits it, a stream is up to 8% slower, and takes up to a tenth more CPU at its writer's end, probably since each read is smaller.
+With the fifth row's options, an upload on 50 ms links had taken its client up to 44% more.
 
 A stream on a slow line holds up to a flight's worth in its buffer, where it held that in the outbox, but for up to eight times as long.
 
