@@ -66,7 +66,7 @@ Only the chosen design was built. The others were weighed on paper.
 No secret, circuit or solution is shared between services, and each Put has its own stem. What the services of one colour share is the time at which their work is done.
 
 - A seat can time the gap between its Toll and the paid Put. That tells it roughly how many tolls the host owes, so a large host can be told from a small one while directories charge. Seats that compare gaps can group blinded keys by host. The gap of 0.5.0 grew with the number of payers too.
-- Seats can raise one service's toll, and watch another's gap. Since the cheapest goes first, and work that no quorum needs goes last, one or two seats cannot delay a needed toll by more than a slice. Three seats of an arc can, by one toll that is no dearer than the other's, or is of an earlier period.
+- Seats can raise one service's toll, and watch another's gap. Since the cheapest goes first, and work that no quorum needs goes last, one or two seats cannot delay a needed toll by more than a slice, while their arc is otherwise well and asks 16 at most. Three seats of an arc can, by one toll that is no dearer than the other's, or is of an earlier period.
 - The two colours still share the machine's cores.
 
 The threat model already grants that services on one host can be linked. None of this was tried as an attack.
