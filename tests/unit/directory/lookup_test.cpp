@@ -148,7 +148,7 @@ TEST(Lookup, NeverGoesBelowWhatItHasSeen) {
 
   reachable = {seats.begin() + 2, seats.end()};
   const auto& again = scene.look_up(
-      {scene.identity.public_key(), Lookup::Purpose::kFetch, std::nullopt, seen.result->found});
+      {scene.identity.public_key(), Lookup::Purpose::kFetch, {}, {}, seen.result->found});
   ASSERT_EQ(scene.outcome(again), Outcome::kFound);
   EXPECT_EQ(again.result->found.digest, seen.result->found.digest);
   for (const Fetched& hint : again.hints) EXPECT_EQ(count_of(hint.revision), 2U);
