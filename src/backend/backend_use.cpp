@@ -41,7 +41,7 @@ class BackendUse::Connection final : public Pipe {
       carried_ = now();
       // What waited in a buffer says nothing of the program.
       if (drained_) use_->record_->occupied = sent_ = carried_;
-      may_have_worker_ = true;
+      behind_probe_.reset();
       if (!is(State::kUpgraded)) {
         turns_.take_response(ByteSpan(into).first(got.size));
         if (is(State::kUpgraded)) asked_ = carried_;
@@ -60,7 +60,7 @@ class BackendUse::Connection final : public Pipe {
     const Transfer sent = pipe_->write(bytes);
     written_ += static_cast<std::int64_t>(sent.size);
     if (sent.size > 0 && is(State::kIdle))
-      awaited_ = may_have_worker_ && std::max(asked_, sent_) > use_->cleared_;
+      awaited_ = behind_probe_ != use_->answers_ && std::max(asked_, sent_) > use_->cleared_;
     // A WebSocket has a worker from its start or never. Any byte of a request may take one.
     if (sent.size > 0 && !is(State::kUpgraded)) asked_ = now();
     if (sent.size > 0 && !is_ping(bytes)) carried_ = now();
@@ -181,8 +181,10 @@ class BackendUse::Connection final : public Pipe {
   std::int64_t taken_ = 0;
   bool seen_ = false;
   bool behind_ = false;
-  // One that is made while a probe is late gets a worker only after that probe.
-  bool may_have_worker_ = now() >= use_->surveyed_ + kStaleSurvey;
+  // One that is made while a probe is late gets a worker only after that probe. This is how
+  // many had been answered by then.
+  std::optional<std::uint64_t> behind_probe_ =
+      now() < use_->surveyed_ + kStaleSurvey ? std::optional(use_->answers_) : std::nullopt;
   // The last worker may have been waiting for the present request.
   bool awaited_ = false;
   // The last read left nothing in the kernel.
@@ -205,7 +207,12 @@ std::unique_ptr<Pipe> BackendUse::follow(std::shared_ptr<BackendUse> use,
   return std::make_unique<Connection>(std::move(use), std::move(pipe), preamble);
 }
 
-void BackendUse::note_answer(Time sent) { cleared_ = std::max(cleared_, sent - kDispatch); }
+void BackendUse::note_answer(Time sent) {
+  ++answers_;
+  cleared_ = std::max(cleared_, sent - kDispatch);
+  // Until another is late, a new connection may get a worker at once.
+  surveyed_ = Time::min();
+}
 
 void BackendUse::survey() {
   const Time now = scheduler_.now();

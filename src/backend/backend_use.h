@@ -48,6 +48,7 @@ class BackendUse {
   // Whatever a connection has waited for since before this, it leaves a worker free.
   Time cleared_ = Time::min();
   Time surveyed_ = Time::min();
+  std::uint64_t answers_ = 0;
 };
 
 }  // namespace lh

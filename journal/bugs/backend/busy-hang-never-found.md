@@ -8,4 +8,6 @@
 
 **Fix.** Reading a whole request at once explains nothing, unless the last worker may have been waiting on that very connection, and then only once. Progress through bytes that had waited still counts. Ignoring every whole request was rejected: a visitor could then idle for 3 s and compute for 2, and so fail the check. The finder's script now gives 5.9 s.
 
-**Test.** `LateProbe.*`, three of which failed without the fix. The fourth holds what must not change.
+**What failed.** The first form marked a connection that came during a late probe as holding no worker for good. Another model tester showed that it is ahead of the *next* probe, and so moved a service with pages of 2.5 and 3.5 s. The mark now ends with that probe's answer.
+
+**Test.** `LateProbe.*`. Three failed without the fix, and `OneThatCameBehind…` with its first form. The fifth holds what must not change.

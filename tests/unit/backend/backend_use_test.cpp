@@ -164,6 +164,15 @@ TEST_F(LateProbe, OneThatTheLastWorkerMayHaveWaitedForDoesOnce) {
   EXPECT_FALSE(a_request_explains_silence());
 }
 
+TEST_F(LateProbe, OneThatCameBehindAnEarlierProbeMayHoldTheLastWorker) {
+  const Time sent = scheduler.now();
+  begin();
+  pipe = BackendUse::follow(use, std::make_unique<FarEnd>(*this), 0);
+  use->note_answer(sent);
+  begin();
+  EXPECT_TRUE(a_request_explains_silence());
+}
+
 TEST_F(LateProbe, SoDoesEachStepThroughARequestThatWasWaiting) {
   answer_a_probe();
   begin();
