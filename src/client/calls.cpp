@@ -8,26 +8,12 @@ namespace {
 // A service that keeps ending its sessions must not be able to force visits without end.
 constexpr int kMostContactsForCall = 3;
 
-constexpr std::size_t kFewFiles = 64;
-constexpr Duration kSweepGap = 2s;
-
 }  // namespace
 
 std::unique_ptr<Call> Calls::connect(const Destination& destination) {
   std::unique_ptr<Call> call(new Call(visits_, destination));
   place(*call);
-  sweep_if_short_of_files();
   return call;
-}
-
-// An upload outlasts its application for as long as its service does not read. It must not keep the
-// last files from the others. Until then it stays in the kernel's buffers, and spares the budget.
-void Calls::sweep_if_short_of_files() {
-  if (next_sweep_.running() || visits_.origin().loop().files().left() >= kFewFiles) return;
-  next_sweep_.start(kSweepGap, [this] {
-    for (Entry& entry : active_) entry.contact.spool_abandoned();
-    if (busy()) sweep_if_short_of_files();
-  });
 }
 
 void Calls::set_asleep(bool asleep) {

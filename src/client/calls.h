@@ -17,7 +17,7 @@ class Calls {
   static constexpr std::size_t kMostIdleUsedOnce = 32;
   static constexpr Duration kIdleLife = 5min;
 
-  explicit Calls(Visits& visits) : visits_(visits), next_sweep_(visits.origin().loop()) {}
+  explicit Calls(Visits& visits) : visits_(visits) {}
 
   std::unique_ptr<Call> connect(const Destination& destination);
   // It fails the calls that wait, too: with the clock stopped, nothing else would.
@@ -40,7 +40,6 @@ class Calls {
   };
 
   void place(Call& call);
-  void sweep_if_short_of_files();
   Entries::iterator open_contact(const Visitor& visitor);
   static void move(Entries::iterator entry, Entries& to);
   void rest(Entries::iterator entry);
@@ -54,7 +53,6 @@ class Calls {
   Entries idle_used_once_;
   // The contact that takes each visitor's new calls.
   HashMap<Visitor, Entries::iterator> current_;
-  Timer next_sweep_;
 };
 
 }  // namespace lh

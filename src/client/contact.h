@@ -33,10 +33,6 @@ class Contact {
   std::size_t streams() const { return tunnel_ ? tunnel_->streams() : 0; }
   Call* oldest_call() const { return calls_.empty() ? nullptr : calls_.front(); }
 
-  void spool_abandoned() {
-    if (tunnel_) tunnel_->spool_abandoned();
-  }
-
   void add(Call& call);
   // Also resets the call's stream, if it has one.
   void remove(Call& call);

@@ -218,9 +218,8 @@ void Proxy::accept(std::unique_ptr<Socket> socket) {
     if (oldest == callers_.end()) return socket->reset_on_close(true);
     callers_.erase(oldest);
   }
-  auto pipe = pipe_of(std::move(socket), user && *user != kGoneUser && *user != kUnknownUser);
   const auto caller =
-      callers_.emplace(callers_.end(), *this, std::move(pipe), user, ++connections_);
+      callers_.emplace(callers_.end(), *this, pipe_of(std::move(socket)), user, ++connections_);
   caller->start(caller);
 }
 

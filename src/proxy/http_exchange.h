@@ -36,9 +36,6 @@ class HttpExchange final : public Pipe {
   void finish() override;
   Delivery delivery() const override;
   bool is_sending() const override { return application_ && application_->is_sending(); }
-  bool is_abandoned() const override {
-    return output_ != Output::kKept && application_->is_abandoned();
-  }
 
   std::optional<BrowserHeaders> browser;
 

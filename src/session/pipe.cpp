@@ -8,8 +8,7 @@ constexpr std::size_t kMostUnsent = 256 << 10;
 
 class SocketPipe final : public Pipe {
  public:
-  SocketPipe(std::unique_ptr<Socket> socket, bool user_is_seen)
-      : socket_(std::move(socket)), user_is_seen_(user_is_seen) {
+  explicit SocketPipe(std::unique_ptr<Socket> socket) : socket_(std::move(socket)) {
     socket_->reset_on_close(true);
     socket_->limit_unsent(kMostUnsent);
     socket_->limit_unread();
@@ -27,9 +26,6 @@ class SocketPipe final : public Pipe {
   ReadState reading() override { return socket_->reading(); }
   void ask(std::uint64_t /*offset*/) override { socket_->follow_reader(); }
   Unread left_unread() override { return socket_->left_unread(); }
-  bool is_abandoned() const override {
-    return socket_->was_reset() || (user_is_seen_ && socket_->user() == kGoneUser);
-  }
 
   void when_reset(Task task) override {
     socket_->when_broken([this, task = std::move(task)] {
@@ -39,13 +35,12 @@ class SocketPipe final : public Pipe {
 
  private:
   std::unique_ptr<Socket> socket_;
-  const bool user_is_seen_;
 };
 
 }  // namespace
 
-std::unique_ptr<Pipe> pipe_of(std::unique_ptr<Socket> socket, bool user_is_seen) {
-  return std::make_unique<SocketPipe>(std::move(socket), user_is_seen);
+std::unique_ptr<Pipe> pipe_of(std::unique_ptr<Socket> socket) {
+  return std::make_unique<SocketPipe>(std::move(socket));
 }
 
 }  // namespace lh

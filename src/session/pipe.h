@@ -72,8 +72,6 @@ class Pipe : public StreamSide {
   virtual bool is_gated() const { return false; }
   // It has been reset, and is known to have no more to give. That reset then needs no credit.
   virtual bool is_spent() const { return false; }
-  // Its application has reset it or closed it, and so can neither write more nor read.
-  virtual bool is_abandoned() const { return false; }
   // As on a Socket.
   virtual Unread left_unread() { return {}; }
 
@@ -86,8 +84,7 @@ class Pipe : public StreamSide {
   std::shared_ptr<void> token_;
 };
 
-// Arms the reset at once, so that it comes even if this process is killed. With `user_is_seen`, the
-// kernel has named the peer's user, and so can also tell when the peer has closed its socket.
-std::unique_ptr<Pipe> pipe_of(std::unique_ptr<Socket> socket, bool user_is_seen = false);
+// Arms the reset at once, so that it comes even if this process is killed.
+std::unique_ptr<Pipe> pipe_of(std::unique_ptr<Socket> socket);
 
 }  // namespace lh

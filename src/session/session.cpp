@@ -122,10 +122,6 @@ void Session::ask(std::uint16_t port) {
   line_.send(wire::frame::Ask{port, true});
 }
 
-void Session::spool_abandoned() {
-  for (auto& [id, stream] : streams_) stream.spool_if_abandoned(budget_);
-}
-
 void Session::send_skippable(const wire::UnknownKind& frame) {
   if (ended_) return;
   // A client's owner waits for `on_idle` while this is unacknowledged.

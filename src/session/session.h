@@ -54,7 +54,6 @@ class Session final : private Line::Owner, private Stream::Owner {
   wire::StreamId open(std::uint16_t port, ByteSpan already_read = {}, OpenDone done = {});
   wire::StreamId open_early(std::uint16_t port, ByteSpan sent);
   void ask(std::uint16_t port);
-  void spool_abandoned();
   void add_circuit(std::unique_ptr<Carrier> carrier, CipherPair ciphers) {
     line_.add(std::move(carrier), std::move(ciphers));
   }

@@ -1,7 +1,5 @@
 #include "session/stream.h"
 
-#include "session/spooled_pipe.h"
-
 namespace lh::session {
 namespace {
 
@@ -52,15 +50,6 @@ void Stream::attach(std::unique_ptr<Pipe> pipe, ByteSpan to_pipe) {
   mind_budget();
   want_delivery();
   want_collection(Lane::kQuiet);
-}
-
-void Stream::spool_if_abandoned(SessionBudget& budget) {
-  const bool is_stalled = usable_credit() == 0 && splice_.receiving(kNear).has_more();
-  if (over() || is_cut() || !pipe_ || !is_stalled || !pipe_->is_abandoned()) return;
-  pipe_ = std::make_unique<SpooledPipe>(std::move(pipe_), budget, [this] { reset(); });
-  splice_.attach(kNear, *pipe_, Splice::Confirms::kArrival);
-  pipe_full_ = false;
-  want_delivery();
 }
 
 void Stream::send_early(ByteSpan data) {

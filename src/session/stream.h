@@ -62,9 +62,6 @@ class Stream final : private StreamSide {
   // It sends one short message after another, as a call, a chat or a terminal does.
   bool is_conversation() const;
   void reset();
-  // If it waits for credit and its application has gone, it keeps the rest in memory, not in a
-  // file.
-  void spool_if_abandoned(SessionBudget& budget);
 
   // False once the far side has nothing more to say or to hear.
   bool needs_line() const {

@@ -103,7 +103,6 @@ void ClientTunnel::add_circuit(std::unique_ptr<Circuit> circuit, Established est
                         std::move(established.transport.ciphers));
 }
 
-void ClientTunnel::spool_abandoned() { session_->spool_abandoned(); }
 void ClientTunnel::allow_purges() { session_->allow_purges(); }
 bool ClientTunnel::is_backlogged() const { return session_->is_backlogged(); }
 std::optional<Time> ClientTunnel::last_heard() const { return session_->last_heard(); }

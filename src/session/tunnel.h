@@ -120,8 +120,6 @@ class ClientTunnel final : public Tunnel {
   wire::StreamId open(std::uint16_t port, ByteSpan already_read = {}, OpenDone done = {});
   // Asks the host to keep room for a stream. Unlike `open`, this reaches no backend.
   void ask(std::uint16_t port);
-  // Frees the files of stalled uploads whose applications have gone. Their bytes move into memory.
-  void spool_abandoned();
   // The stream that early data asked for. Call it before anything else, and then `attach`.
   wire::StreamId open_early(std::uint16_t port, ByteSpan sent);
   // Asks the host to prove that period's signing key. A host that cannot says nothing.

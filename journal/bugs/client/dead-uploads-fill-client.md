@@ -6,10 +6,18 @@
 
 **Cause.** [An ending waits behind the bytes before it](../../resets-behind-bytes.md). Those were in the application's socket and needed credit, so each upload kept its file after its program had gone.
 
-**Fix.** While fewer than 64 files are left, the client looks every 2 s for stalled uploads whose programs have reset or closed their sockets. It reads the rest of each into memory, and closes the socket.
-The bytes still arrive if the backend reads again. They count against their own session in the memory budget, which is what lets them go.
+Small requests do the same: 100 runs of `curl -m 1` against a hung backend filled a client with 128 files.
 
-These were reasoned, and not built:
+**Open. One fix was built, and taken out.** While fewer than 64 files were left, the client read the rest of each stalled upload whose program had gone into its memory budget, and closed the socket.
+It is [the patch](dead-uploads-fill-client.patch), which applies to the commit that added this page's present text. It passed the finder's script, and another model tester then broke it:
+
+- With no file left, the question to the kernel failed, and that passed for "the program has gone". All 8 live uploads lost their answers, and the client grew to 543 MB.
+- The sweep ignored the budget. With 16 MiB, half of 60 whole messages were cut, where 0.5.0 delivers all.
+- It did nothing for small requests, a `unix:` proxy, `connect`, a forward or `run`.
+
+Both losses are worse than a full client. A second try must treat "cannot ask" as "still there", stay within the budget, and cover requests that have left whole.
+
+These too were reasoned, and not built:
 
 | Option | Why not |
 |---|---|
@@ -18,8 +26,4 @@ These were reasoned, and not built:
 | Keep some files from any one service | A client with one service loses them, and three services fill it all the same |
 | Always move the bytes into memory | A hundred uploads would pass half the budget and slow every stream, in a client that has files to spare |
 
-**Cost.** A client that is short of files spends memory in their place, up to a socket's buffers for each upload.
-
-**Left.** No clock ends such an upload, and it keeps its session, of which a client has 8,192. One that came through a forward or `run` keeps its files, since the door holds its last bytes.
-
-**Tests.** `test_abandoned_uploads_do_not_fill_the_client_and_still_arrive` fails without the fix for both endings. `StalledUpload.*` has the cases.
+**Test.** `test_limits.py::test_abandoned_uploads_do_not_fill_the_client_and_still_arrive` is expected to fail.

@@ -13,6 +13,7 @@ from http.client import HTTPConnection, HTTPException
 
 import pytest
 from harness import BINARY, PATIENCE, SocksError, echo, eventually, read_exactly, run
+from harness.known import known_issue, promised
 
 FEW_FILES = ["prlimit", "--nofile=128"]
 GENERAL, BUSY = 0x01, 0x06
@@ -144,6 +145,7 @@ def test_a_server_that_answers_and_never_closes_does_not_fill_the_client(
             assert got == b"hi"
 
 
+@known_issue
 @pytest.mark.parametrize("ending", ["close", "reset"])
 def test_abandoned_uploads_do_not_fill_the_client_and_still_arrive(lab, network, ending):
     reads, arrived = threading.Event(), []
@@ -169,7 +171,7 @@ def test_abandoned_uploads_do_not_fill_the_client_and_still_arrive(lab, network,
 
     def upload(_):
         sent = 0
-        with eventually(connect) as stream, suppress(TimeoutError):
+        with eventually(connect, "room", 10) as stream, suppress(TimeoutError):
             if ending == "reset":
                 stream.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
             stream.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 16)
@@ -178,7 +180,8 @@ def test_abandoned_uploads_do_not_fill_the_client_and_still_arrive(lab, network,
                 sent += stream.send(bytes(1 << 16))
         return sent
 
-    with ThreadPoolExecutor(4) as pool:
+    client.wait_until_ready()
+    with promised(), ThreadPoolExecutor(4) as pool:
         sent = sorted(pool.map(upload, range(40)))
     reads.set()
     eventually(lambda: len(arrived) == len(sent))

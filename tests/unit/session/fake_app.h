@@ -68,11 +68,6 @@ class App {
     crashed_ = error_pending_ = true;
     notify(reset_), notify(readable_), notify(writable_);
   }
-  // It closes its socket, whose kernel still sends all that it wrote.
-  void leave() {
-    close_writing();
-    has_left_ = true;
-  }
   bool crashed() const { return crashed_; }
 
   std::unique_ptr<Pipe> connect() {
@@ -102,7 +97,6 @@ class App {
       return app.remote ? ReadState::kUnseen : ReadState::kRead;
     }
     bool is_spent() const override { return app.is_spent; }
-    bool is_abandoned() const override { return app.crashed_ || app.has_left_; }
     Unread left_unread() override { return app.unread(); }
     void finish() override {
       app.take_end();
@@ -166,7 +160,6 @@ class App {
   std::size_t asked_ = 0;
   bool closed_ = false;
   bool crashed_ = false;
-  bool has_left_ = false;
   bool error_pending_ = false;
   Task readable_;
   Task writable_;

@@ -93,7 +93,6 @@ class Trial {
 
   void misfortune() {
     world.backend_up = !one_in(10);
-    if (weather_.starved && world.client) world.client->spool_abandoned();
     if (one_in(60)) world.reachable = !world.reachable;
     if (one_in(400) && world.host) world.host->drain();
     if (one_in(400)) world.circuit->cut(), (one_in(2) ? world.host : world.client).reset();
