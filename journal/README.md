@@ -106,6 +106,8 @@ and what went wrong. Today's figures are under `docs/`.
 | [session-endings](session-endings.md) | Telling silence, a clean end and a reset apart |
 | [key-proofs](key-proofs.md) | A host proves each period's key inside the session |
 | [resets-behind-bytes](resets-behind-bytes.md) | A reset takes its turn, in place of timers on readers |
+| [one-way-to-end](one-way-to-end.md) | Why a session has one way to end, and what still drops bytes |
+| [steady-progress](steady-progress.md) | Reading a writer while a flight arrives slowly, and keeping its kernel's buffer small |
 
 ## Hosts
 
@@ -129,6 +131,7 @@ and what went wrong. Today's figures are under `docs/`.
 | [dial-window](dial-window.md) | How many connections a host opens to a backend at once |
 | [resumes-first](resumes-first.md) | Joining resumes ahead of new visitors |
 | [stored-points](stored-points.md) | A service that keeps its points through a restart, and clients that rest |
+| [revocation-notes](revocation-notes.md) | Keeping a revocation for four hours with no host running |
 
 ## Commands
 
