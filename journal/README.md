@@ -189,3 +189,4 @@ and what went wrong. Today's figures are under `docs/`.
 | [cost-of-0.4.1](cost-of-0.4.1.md) | What those of 0.4.1 cost, through each interface |
 | [audit-0.5.0](audit-0.5.0.md) | What became of each loss and wrong answer of 0.4.1, and the lines that their cures took |
 | [outcomes-of-0.4.1](outcomes-of-0.4.1.md) | What became of each fault that 0.4.0 admitted |
+| [cost-of-0.5.1](cost-of-0.5.1.md) | What the fixes since 0.5.0 cost a visit, through each interface |

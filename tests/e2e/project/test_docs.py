@@ -8,7 +8,7 @@ from harness.program import ROOT
 
 
 def test_the_program_has_the_changelogs_newest_version():
-    newest = re.search(r"^## (\S+)", (ROOT / "CHANGELOG.md").read_text(), re.M)[1]
+    newest = re.search(r"^## (\d\S+)", (ROOT / "CHANGELOG.md").read_text(), re.M)[1]
     assert run("--version").stdout.split() == ["lanternhouse", newest]
 
 
