@@ -155,6 +155,16 @@ TEST(AHost, KeepsItsPointsBehindAGuardThatIsALittleLateUntilThatFallsSilent) {
   EXPECT_EQ(pins.visit(10), 10);
 }
 
+// A known issue. An attacker's delay looks like any other.
+TEST(AHost, CanBeMovedToItsSecondGuardByWhoeverDelaysItsFirst) {
+  LatePins pins(Role::kHost);
+  pins.freeze_authority();
+  pins.set_delay(pins.guards[0], 150ms);
+  ASSERT_EQ(pins.visit(30), 30);
+  const bool has_moved = pins.used(0).back() == pins.guards[1];
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_moved), "has_moved");
+}
+
 // A known issue. No loop sees the others' load, which a visitor could use to move it.
 TEST(AHost, WithSeveralLoopsCanStayWithALateGuard) {
   LatePins pins(Role::kHost);

@@ -27,3 +27,4 @@ These too were reasoned, and not built:
 | Always move the bytes into memory | A hundred uploads would pass half the budget and slow every stream, in a client that has files to spare |
 
 **Test.** `test_limits.py::test_abandoned_uploads_do_not_fill_the_client_and_still_arrive` is expected to fail.
+So is `test_open_short_of_files.py::test_requests_whose_programs_have_gone_do_not_fill_a_client`, for small requests.

@@ -17,3 +17,4 @@ The frozen relays only made the start slow enough to pass the expiry.
 **Left.** A host that is off across a rollover, with the authorities down, still goes by the period in which it stopped. It publishes for the wall clock's period too, so it is found, but says that it is not published.
 
 **Test.** `LoneHost.WithoutAuthoritiesANewProcessIsInTimeToReplaceIt`. Before, 15 seeds of 24 stalled for over 30 s, and now none of 48. It kills the old process, so it does not cover the store before a loan.
+For what is left, `test_open_hosting.py::test_a_host_that_was_off_as_the_roster_stood_still_knows_that_it_is_found` is expected to fail.

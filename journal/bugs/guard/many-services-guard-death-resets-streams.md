@@ -12,3 +12,4 @@
 So one who has an address can tell, at a guard's death, whether that service was in use. No order hides that and keeps the streams, where the line cannot bring all back in time. A visitor cannot cause the death, and learns nothing of the guard.
 
 **Test.** `PointSetTest.ServicesWithStreamsAreMendedFirstAndThenThoseLatelyVisited`
+For what is left, `PointSetTest.TheIdleServicesOfALargeStrainedHostCanBeGoneAfterACut` is expected to fail.

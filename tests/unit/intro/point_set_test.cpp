@@ -191,6 +191,22 @@ TEST_F(PointSetTest, ServicesWithStreamsAreMendedFirstAndThenThoseLatelyVisited)
   await(idle);
 }
 
+// A known issue: the promise is expected to fail.
+TEST_F(PointSetTest, TheIdleServicesOfALargeStrainedHostCanBeGoneAfterACut) {
+  std::vector<FakeService*> idle(400);
+  for (FakeService*& service : idle) service = &world_.add_service();
+  world_.clock.advance(40s);
+  world_.host_strained = true;
+  for (const NodeId& relay : world_.dialled) world_.cut(relay);
+  world_.clock.advance(10s);
+  const auto is_gone = [](const FakeService* it) {
+    return it->points.working(it->points.listed()) == 0;
+  };
+  const auto gone = std::ranges::count_if(idle, is_gone);
+  ASSERT_LT(gone, std::ssize(idle));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(gone, 0), "gone");
+}
+
 TEST_F(PointSetTest, ALargeHostReplacesDeadPointsAtLeisureAndInOneRevision) {
   std::vector<FakeService*> quiet;
   quiet.reserve(500);
