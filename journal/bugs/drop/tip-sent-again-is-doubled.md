@@ -11,3 +11,4 @@
 **Cost.** Uploads from the form are hashed. The memory of parts ends with the process, and a crash leaves no note. Files with no message have no tag, and so no note.
 
 **Test.** The first three tests of `test_tip_endings.py`, which failed without the fix.
+For what is left, `test_open_uploads.py::test_a_tip_that_a_crash_cut_does_not_look_whole` is expected to fail.

@@ -17,3 +17,4 @@ Two more ways past the record are closed. A host that only announced itself, wit
 And [a copy of `keys/` that no host has ever heard](../acl/copied-keys-hide-their-host.md) cannot be known of.
 
 **Tests.** `KnownHosts.Include*`, `KnownHosts.AreToldBeforeARevocationIsConfirmed`.
+For what is left, `test_open_other_hosts.py::test_revoke_waits_for_a_host_that_was_met_while_the_service_was_public` is expected to fail.

@@ -59,6 +59,16 @@ def test_a_restart_removes_the_unfinished_file_that_a_crash_left(lab, network, c
 
 
 @known_issue
+def test_a_tip_that_a_crash_cut_does_not_look_whole(lab, network, client, inbox):
+    drop, _ = begin_tip(lab, network, client, inbox)
+    drop.kill()
+    drop.start()
+    eventually(drop.lines, "the URL")
+    with promised():
+        assert list(inbox.glob("*INCOMPLETE.txt"))
+
+
+@known_issue
 def test_a_drop_that_is_told_to_stop_lets_an_upload_finish(lab, network, client, inbox):
     drop, stream = begin_tip(lab, network, client, inbox)
     drop.signal(signal.SIGTERM)
