@@ -109,7 +109,7 @@ class Upload {
       throw Refusal{400, "There was nothing to send", "Write a message, or choose a file."};
     if (tag_.empty()) return;
     // Another try of the same form may have left the note, or be about to.
-    decide_note([] {});
+    inbox_.kept->forbid(mark_of_note());
     std::error_code missing;
     remove(cut_note(), missing);
   }
@@ -117,8 +117,9 @@ class Upload {
   // So that what was kept does not pass for the whole tip.
   void note_cut() const try {
     if (count_ == 0 || tag_.empty()) return;
-    decide_note([this] {
+    inbox_.kept->once(mark_of_note(), [this] {
       if (export_file(cut_note(), bytes_of(kCutNote))) inbox_.on_received(cut_note());
+      return cut_note();
     });
   } catch (const Error& error) {
     inbox_.on_failed(error.what());
@@ -130,8 +131,8 @@ class Upload {
 
  private:
   Path cut_note() const { return inbox_.folder / (tag_ + std::string(kCutName)); }
-  void decide_note(const std::function<void()>& write) const {
-    inbox_.kept->once(hash("note of a tip", {bytes_of(form_ticket_), bytes_of(tag_)}), write);
+  Digest mark_of_note() const {
+    return hash("note of a tip", {bytes_of(form_ticket_), bytes_of(tag_)});
   }
   static Refusal malformed() {
     return {400, "The upload was damaged", "Use the form, or send a file with PUT."};
@@ -220,9 +221,17 @@ class Upload {
   }
   void keep(const std::string& name, std::string_view shown) {
     IncomingFile& file = file_.value();
-    const auto give_name = [&] { inbox_.on_received(file.keep(name)); };
-    if (mark_) mark_->add(bytes_of(tag_));
-    mark_ ? inbox_.kept->once(mark_->finish(), give_name) : give_name();
+    const auto give_name = [&] {
+      Path path = file.keep(name);
+      inbox_.on_received(path);
+      return path;
+    };
+    if (mark_) {
+      mark_->add(bytes_of(tag_));
+      inbox_.kept->once(mark_->finish(), give_name);
+    } else {
+      give_name();
+    }
     rows_ += fmt::format("<tr><td>{}<td>{}\n", escaped(shown), format_size(file.size()));
     file_.reset();
     ++count_;

@@ -17,19 +17,33 @@ Digest KeptParts::Mark::finish() {
   return digest;
 }
 
-void KeptParts::once(const Digest& part, const std::function<void()>& store) {
-  std::unique_lock lock(mutex_);
+std::shared_ptr<KeptParts::Entry> KeptParts::entry_of(const Digest& part) {
+  const std::lock_guard lock(mutex_);
   const auto [place, is_new] = entries_.try_emplace(part, std::make_shared<Entry>());
-  const std::shared_ptr<Entry> entry = place->second;
+  std::shared_ptr<Entry> entry = place->second;
   if (is_new) order_.push_back(part);
   if (order_.size() > kMost) {
     entries_.erase(order_.front());
     order_.pop_front();
   }
-  lock.unlock();
+  return entry;
+}
+
+// A file that has left the inbox may have been deleted, and a second copy is better than none.
+void KeptParts::once(const Digest& part, const std::function<Path()>& store) {
+  const std::shared_ptr<Entry> entry = entry_of(part);
   const std::lock_guard turn(entry->mutex);
-  if (!entry->stored) store();
-  entry->stored = true;
+  std::error_code gone;
+  const auto written = last_write_time(entry->file, gone);
+  if (entry->forbidden || (!gone && written == entry->written)) return;
+  entry->file = store();
+  entry->written = last_write_time(entry->file, gone);
+}
+
+void KeptParts::forbid(const Digest& part) {
+  const std::shared_ptr<Entry> entry = entry_of(part);
+  const std::lock_guard turn(entry->mutex);
+  entry->forbidden = true;
 }
 
 }  // namespace lh::drop

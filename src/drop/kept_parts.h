@@ -8,6 +8,7 @@
 #include <memory>
 #include <mutex>
 
+#include "base/files.h"
 #include "crypto/hash.h"
 
 namespace lh::drop {
@@ -30,14 +31,21 @@ class KeptParts {
     crypto_generichash_state state_{};
   };
 
-  // Runs `store` unless it has already returned for that part. A twin that comes meanwhile waits.
-  void once(const Digest& part, const std::function<void()>& store);
+  // Runs `store`, unless the file that it last gave for that part is still there as it was. A twin
+  // that comes meanwhile waits.
+  void once(const Digest& part, const std::function<Path()>& store);
+  // That part is never stored from now on.
+  void forbid(const Digest& part);
 
  private:
   struct Entry {
     std::mutex mutex;
-    bool stored = false;
+    Path file;
+    std::filesystem::file_time_type written;
+    bool forbidden = false;
   };
+
+  std::shared_ptr<Entry> entry_of(const Digest& part);
 
   std::mutex mutex_;
   std::map<Digest, std::shared_ptr<Entry>> entries_;

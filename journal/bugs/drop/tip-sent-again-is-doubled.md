@@ -6,7 +6,9 @@
 
 **Cause.** Each request drew its own tag, and nothing recorded how it ended. The message counted as a file.
 
-**Fix.** Each copy of the form has a ticket, from which the tag follows. `KeptParts` remembers a keyed hash of each part that was stored under a ticket, and stores none twice, even if it has been collected since. A tip that ends early gets `TAG-INCOMPLETE.txt`, which a whole try removes. Comparing with the files in the inbox was rejected: it fails once they are collected, and its time would show what the inbox holds.
+**Fix.** Each copy of the form has a ticket, from which the tag follows. `KeptParts` remembers a keyed hash of each part that was stored under a ticket, and stores none twice while its file is still there. A tip that ends early gets `TAG-INCOMPLETE.txt`, which a whole try removes. Comparing with every file in the inbox was rejected, since its time would show what the inbox holds.
+
+**What failed.** At first a part was not stored again even if it had left the inbox. Another model tester deleted a cut tip's fragment, and the source was then told "Received" for a message that was nowhere. A repeat after collecting is now a second copy, under the same tag.
 
 **Cost.** Uploads from the form are hashed. The memory of parts ends with the process, and a crash leaves no note. Files with no message have no tag, and so no note.
 

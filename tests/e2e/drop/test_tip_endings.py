@@ -55,12 +55,17 @@ def open_form(lab, client, address):
     return browser
 
 
-def test_a_cut_tip_says_so_until_it_is_sent_again_and_is_then_one_tip(client, inbox, address):
+@pytest.mark.parametrize("deleted", [False, True])
+def test_a_cut_tip_says_so_until_it_is_sent_again_and_is_then_one_tip(
+    client, inbox, address, deleted
+):
     form, body = new_form(client, address), body_of("a tip", first="1", second="2" * 999)
     with client.connect(address) as stream:
         stream.sendall(post_head(form, len(body)) + body[:-500])
         eventually(lambda: names_in(inbox) == ["first", "message.txt"])
     eventually(lambda: names_in(inbox) == ["INCOMPLETE.txt", "first", "message.txt"])
+    for file in inbox.glob("[!.]*") if deleted else []:
+        file.unlink()
     send(client, address, form, body)
     assert names_in(inbox) == ["first", "message.txt", "second"]
 
