@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "scene.h"
 #include "wire/codec.h"
@@ -157,6 +158,16 @@ TEST(Paying, APriceThatHasFallenIsFoundOut) {
   host.tolls.clear();
   host.scene.run_signed(host.scene.calendar().length() / 8);
   EXPECT_TRUE(host.acknowledged());
+}
+
+// A known issue: the promise is expected to fail.
+TEST(Paying, APriceThatHasFallenCanKeepAServiceUnpublishedForMinutes) {
+  Tolled host({22, 22, 22});
+  host.scene.slice_time = 5min;
+  host.scene.run(1s);
+  host.tolls.clear();
+  host.scene.run_signed(45s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(host.acknowledged()), "acknowledged");
 }
 
 TEST(Paying, SeatsThatRefuseTheWorkHaveFailedAndAreNamed) {
