@@ -1,4 +1,8 @@
-"""An open bug: a public service stores no record of its other hosts."""
+"""Open bugs: a private host overlooks another that is stopped."""
+
+import shutil
+import time
+from contextlib import suppress
 
 from acl.test_revocations import change, key_of
 from harness import eventually, known_issue, promised
@@ -22,3 +26,29 @@ def test_revoke_waits_for_a_host_that_was_met_while_the_service_was_public(lab, 
     revoked = change(first, "revoke", "alice", status=None)
     with promised():
         assert revoked.returncode != 0
+
+
+@known_issue
+def test_a_host_that_served_alone_passes_no_revoked_byte_as_it_wakes(lab, network):
+    site, client = Replicas(lab, network), lab.client(network)
+    first = site.start("a", "--private")
+    assert first.address
+    change(first, "allow", "alice", key_of(site, client.state))
+    standby = site.start("b", "--private", "--standby")
+    eventually(lambda: len(service_of(first)["instances"]) == 2)
+    standby.stop()
+    shutil.copy(first.state / "keys/default.clients", standby.state / "keys")
+    eventually(lambda: len(service_of(first)["instances"]) == 1)
+    stream = lab.enter_context(client.connect(site.address))
+    eventually(lambda: site.origins["a"].backend.connections)
+    first.pause()
+    standby.start()
+    assert standby.address
+    change(standby, "revoke", "alice", "--forget-silent", status=None)
+    with suppress(OSError):
+        stream.sendall(b"GET /late HTTP/1.0\r\n\r\n")
+    time.sleep(1)
+    first.resume()
+    time.sleep(5)
+    with promised():
+        assert not site.origins["a"].paths["/late"]

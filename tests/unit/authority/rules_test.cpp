@@ -301,6 +301,21 @@ TEST_F(Rules, TheNextRingCanSeatThreeWhoseStoresFailedOneByOne) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stuck, 0U), "stuck");
 }
 
+// A known issue: the promise is expected to fail. The fourth authority has not reported, and may
+// run 0.5.0. It must work out the same entry, though it reads no word of keeping rings.
+TEST_F(Rules, AQuorumCanKeepARingThatAnAuthorityOfRelease050Drops) {
+  found();
+  bool differ = false;
+  for (Duration passed{}; passed < 30min && !differ; passed += 1s) {
+    run(1s);
+    std::vector<wire::SignedReport> three = next_reports();
+    const std::size_t changes = decide(roster(), three).changes.size();
+    for (wire::SignedReport& each : three) each.report.extensions = {};
+    differ = decide(roster(), three).changes.size() != changes;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(differ), "differ");
+}
+
 TEST_F(Rules, SeatsThatCannotStoreStillCountTowardsAFetch) {
   found(24);
   for (const NodeId& seat : ring()->seats(0)) cannot_store_.insert(seat);
