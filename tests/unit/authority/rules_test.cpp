@@ -40,6 +40,7 @@ class Rules : public testing::Test {
     all.reserve(3);
     for (std::size_t i = 0; i < 3; ++i) {
       all.push_back(write_report(network_.chain, network_.keys[i], i, clock_.wall(), wishes));
+      if (i < reports_of_050_) all.back().report.extensions = {};
     }
     return all;
   }
@@ -85,6 +86,7 @@ class Rules : public testing::Test {
   std::vector<wire::Motion> motions_;
   std::vector<wire::Change> changes_;
   std::set<NodeId> cannot_store_;
+  std::size_t reports_of_050_ = 0;
 };
 
 class PublicRules : public Rules {
@@ -121,6 +123,7 @@ TEST_F(Rules, TheFirstRingWaitsForItsRelaysAndColoursAreEven) {
 }
 
 TEST_F(Rules, RingsComeHalfAPeriodAheadAndGoWhenTheyExpire) {
+  reports_of_050_ = 3;
   found();
   const Calendar calendar = roster().calendar();
   const Period first = ring()->period();
@@ -136,6 +139,18 @@ TEST_F(Rules, RingsComeHalfAPeriodAheadAndGoWhenTheyExpire) {
   run(calendar.expiry(first) - view_.now() - 1s);
   EXPECT_TRUE(roster().ring(first));
   run(2s);
+  EXPECT_FALSE(roster().ring(first));
+}
+
+TEST_F(Rules, ARingIsKeptForNotesUntilAPeriodAfterTheNextWasAnnounced) {
+  found();
+  const Calendar calendar = roster().calendar();
+  const Period first = ring()->period();
+  run(calendar.expiry(first) - view_.now() + 1s);
+  const WallTime announced = roster().ring(next(first))->record().announced;
+  run(announced + calendar.length() - view_.now() - 1s);
+  EXPECT_TRUE(roster().ring(first));
+  run(1s);
   EXPECT_FALSE(roster().ring(first));
 }
 
