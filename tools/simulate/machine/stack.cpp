@@ -37,6 +37,7 @@ Connection& Stack::dial(const Node& from, const Node& to, std::uint64_t port) {
   const Label label = label_of(from.role, Cause::kConnection);
   if (&from != &to) ++machine_.usage()[label].handshakes;
   if (&to.machine != &machine_) ++machine_.usage().connections;
+  on_dial(to);
   Connection& made = add({.machine = to.machine.number()}, label, to.number);
   made.dial(port, from.number);
   return made;

@@ -30,6 +30,9 @@ class Stack {
   // Forgets every connection, and tells no peer. No process may be left on the machine.
   void lose_power();
 
+  // For tests: one of this machine's nodes dials that one.
+  std::function<void(const Node&)> on_dial = [](const Node& /*to*/) {};
+
   // For connections.
   Scheduler& clock() const;
   bool has_bbr() const;

@@ -1,0 +1,119 @@
+// A guard is starved while its user has a load, or is not yet ready. And loads that must not pass
+// for that. Set LH_SCHEDULES for more seeds.
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
+#include "crypto/address.h"
+#include "small_network.h"
+#include "support/setting.h"
+
+namespace lh::sim {
+namespace {
+
+// Visitors download from a host at a rate of their choosing, beside two first visits a second.
+class LoadedHost {
+ public:
+  explicit LoadedHost(std::uint64_t seed) : network(seed) {
+    network.answer_size = std::nullopt;
+    for (std::uint8_t identity = 0; identity < kStreams; network.run_for(500ms))
+      network.hold_stream(network.services[0], identity++);
+    network.run_for(2s);
+    talkers_ = network.at_host.talkers;
+    network.answer_size = 100;
+    network.record_hosts_guards(log);
+    network.host.node.machine.stack().on_dial = [this](const Node& to) { ++dials_[&to]; };
+  }
+
+  std::vector<Member*> find_guards() {
+    const Acting acting(network.host.node);
+    const Colour colour = colour_of(IdentityKey(network.services[0]).public_key());
+    std::vector<Member*> found;
+    for (const auto& pin : inside<Host>(network.host).origin().pins().guards_of(colour).pins)
+      found.push_back(&network.relay(pin.id));
+    return found;
+  }
+  // In kB/s, which is about cells a second.
+  void download(std::size_t rate, Duration span) {
+    for (; span > 0s; span -= 100ms, network.run_for(100ms)) {
+      network.host.process->defer([this, rate] {
+        Talker* talker = *std::next(talkers_.begin(), ticks_ % kStreams);
+        if (std::ranges::count(network.at_host.talkers, talker) > 0) talker->say(rate * 100);
+      });
+      if (++ticks_ % 5 == 0) network.client.process->defer([this] { visit(); });
+    }
+  }
+  void set_line(std::size_t place, double kilobytes) {
+    const double mbit = kilobytes / 125;
+    guards[place]->node.machine.set_line({.up_mbit = mbit, .down_mbit = mbit});
+  }
+  void delay(std::size_t place, Duration delay) { guards[place]->node.machine.set_delay(delay); }
+  bool uses(std::size_t place) {
+    return &network.hosts_guard(network.services[0]) == guards[place];
+  }
+
+  int dials(std::size_t place) { return dials_[&guards[place]->node]; }
+  // So that the roster has no say.
+  void freeze_authority() { network.cast.members.front().process->freeze(true); }
+
+  std::vector<std::string> log;
+  SmallNetwork network;
+  const std::vector<Member*> guards = find_guards();
+
+ private:
+  static constexpr std::uint8_t kStreams = 8;
+
+  void visit() {
+    const Visitor who{{{kStreams, static_cast<std::uint8_t>(ticks_ / 5 % 256),
+                        static_cast<std::uint8_t>(ticks_ / 5 / 256)}},
+                      IdentityKey(network.services[0]).public_key()};
+    network.calls.push_back(inside<Client>(network.client).connect({who, 80}));
+  }
+
+  std::list<Talker*> talkers_;
+  std::map<const Node*, int> dials_;
+  int ticks_ = 0;
+};
+
+std::uint64_t seeds(std::uint64_t usually) { return setting("LH_SCHEDULES", usually); }
+
+// The guard is still late when it has come to carry little.
+TEST(EarlierLoad, VisitorsWhoFillAGuardAndThenStopDoNotMoveItsHost) {
+  for (std::uint64_t seed = 1; seed <= seeds(3); ++seed) {
+    LoadedHost host(seed);
+    host.set_line(0, 300);
+    host.download(80, 20s);
+    host.download(1000, static_cast<int>(1 + seed % 6) * 1s);
+    host.download(0, 15s);
+    EXPECT_THAT(host.log, testing::IsEmpty()) << "seed " << seed;
+  }
+}
+
+// The guard carries `before`, and then its line shrinks to one that a light load does not notice.
+bool crowd_moves_host(std::uint64_t seed, std::size_t before, Duration after) {
+  LoadedHost host(seed);
+  host.download(before, 20s);
+  host.download(60, 5s);
+  host.set_line(0, 350);
+  host.download(60, after);
+  EXPECT_THAT(host.log, testing::IsEmpty()) << "seed " << seed;
+  host.download(500, 15s);
+  return !host.log.empty();
+}
+
+// A known issue. To the host this is a guard that was starved under a load that it had carried.
+TEST(EarlierLoad, ACrowdCanMoveAHostJustAfterItsGuardsLineHasShrunk) {
+  bool moved = false;
+  for (std::uint64_t seed = 1; seed <= 8 && !moved; ++seed) moved = crowd_moves_host(seed, 300, 5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(moved), "moved");
+}
+
+TEST(DownGuards, AHostDrawsOneMoreOnceAllOfAColourAreMarkedDown) {
+  LoadedHost host(1);
+  for (Member* guard : host.guards) guard->process->freeze(true);
+  host.download(0, 30s);
+  EXPECT_EQ(host.find_guards().size(), Pins::kGuards + 1);
+  EXPECT_EQ(host.network.visit(20), 20);
+}
+
+}  // namespace
+}  // namespace lh::sim
