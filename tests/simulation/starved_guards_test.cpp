@@ -115,5 +115,61 @@ TEST(DownGuards, AHostDrawsOneMoreOnceAllOfAColourAreMarkedDown) {
   EXPECT_EQ(host.network.visit(20), 20);
 }
 
+// A client that has its guards, and starts while `strike` has its way with the first.
+class NewClient {
+ public:
+  NewClient(std::uint64_t seed, const std::function<void(SmallNetwork&, const Pins&)>& strike)
+      : network_(seed) {
+    const Client::Options options{.origin = {.network = network_.cast.network, .state = kState}};
+    launch<Client>(network_.other, options);
+    network_.run_for(5s);
+    const Pins pins = inside<Client>(network_.other).origin().pins();
+    kill(network_.other);
+    network_.cast.members.front().process->freeze(true);
+    strike(network_, pins);
+    network_.run_for(5s);
+    launch<Client>(network_.other, options);
+    network_.other.node.on_log = [this](log::Level /*level*/, std::string_view line) {
+      has_left_guard |= line.starts_with("a guard is late");
+    };
+  }
+  NewClient(const NewClient&) = delete;
+  NewClient& operator=(const NewClient&) = delete;
+  ~NewClient() {
+    network_.other.node.on_log = [](auto...) {};
+  }
+
+  bool is_ready_after(Duration span) {
+    network_.run_for(span);
+    const Acting acting(network_.other.node);
+    return !inside<Client>(network_.other).origin().trouble();
+  }
+
+  bool has_left_guard = false;
+
+ private:
+  SmallNetwork network_;
+};
+
+TEST(StarvedGuard, IsLeftByAClientThatIsNotYetReady) {
+  for (std::uint64_t seed = 1; seed <= seeds(4); ++seed) {
+    NewClient client(seed, [](SmallNetwork& network, const Pins& pins) {
+      network.relay(pins.guards[0].pins[0].id).node.machine.set_line({.packets = 8});
+    });
+    EXPECT_TRUE(client.is_ready_after(6s)) << "seed " << seed;
+  }
+}
+
+TEST(StarvedGuard, IsNotBlamedWhenVanguardsHoldUpTheFirstStem) {
+  for (std::uint64_t seed = 1; seed <= seeds(2); ++seed) {
+    NewClient client(seed, [](SmallNetwork& network, const Pins& pins) {
+      for (const auto& pin : pins.vanguards.pins) network.relay(pin.id).node.machine.set_delay(2s);
+    });
+    EXPECT_FALSE(client.is_ready_after(4s)) << "seed " << seed;
+    client.is_ready_after(20s);
+    EXPECT_FALSE(client.has_left_guard) << "seed " << seed;
+  }
+}
+
 }  // namespace
 }  // namespace lh::sim

@@ -1,0 +1,18 @@
+# A new client waited minutes for a starved guard
+
+**Found by** a model tester, on real processes.
+
+**How it showed.** Two guards of 30 relays ran for 3 ms in each second. Of 1,200 new clients, 18 to 56 took over 45 s to say `ready`, and the slowest 135 s.
+
+**Cause.** The guard answered now and then, so it was never silent. Nor was it held to be late, for four reasons. No visit was waiting. Hardly an echo was sent. The link's quickest round trip was itself timed in the stall, and three more were excused on top. And a guard that rations was excused outright.
+
+**Fix.** Once its first stem of a colour has taken 2 s, a node keeps timing the guard, and counts an unanswered handshake as an owed echo. It takes the guard to be at most 150 ms away, and rationing is no excuse.
+The trial is the usual one, so the second guard must be prompt, and must not ration. A refusal is an answer, and moves nothing. No far side has been reached in that colour, so none can have chosen the load; the other colour's load still rules a move out.
+
+**Result.** In the same case, all 1,200 were ready within 7 s, in one run.
+
+**Cost.** A client that is over about 0.6 s from its guard, or starts in an overload, dials its second guard. Failed trials are 5 s apart, and then twice as far each time.
+
+**Left.** A new host dials nobody for a trial, and has no link to its second guard until it takes a stem.
+
+**Tests.** `StarvedGuard.IsLeftByAClientThatIsNotYetReady`, and `IsNotBlamedWhenVanguardsHoldUpTheFirstStem`.
