@@ -17,6 +17,8 @@ constexpr Duration kLongestMarkedGap = 8s;
 constexpr Duration kMarkedQuiet = 5s;
 // What the loss of its first packet costs a dial.
 constexpr Duration kLostPacket = 1s;
+// A dial that is refused fails within a round trip.
+constexpr Duration kRedialGap = 250ms;
 // A packet that a full queue drops twice arrives about this many times that queue late.
 constexpr int kQueuesInBackOff = 8;
 // One or two may only have met a gap between stalls.
@@ -174,7 +176,10 @@ void GuardWatch::probe(const NodeId& guard) {
       asked + (round_trip ? patience(due_round_trip(*relay, *round_trip)) : kDialPatience));
   links_.probe(peer_of(*relay), lifetime_.guard([=, this, &entry](bool alive) {
     // A stall can outlast the link, so the guard is judged by the next dial.
-    if (!alive && load_.forget_queue(guard)) return probe(guard);
+    if (!alive && load_.forget_queue(guard) && !has_failed(guard)) {
+      if (round_trip) return probe(guard);
+      return entry.timer.start(kRedialGap, [this, guard] { probe(guard); });
+    }
     if (!alive) {
       health_.note_probe(PinHop::of_guard(guard), false);
       return pause(guard, colour);

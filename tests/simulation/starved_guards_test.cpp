@@ -107,6 +107,15 @@ TEST(EarlierLoad, ACrowdCanMoveAHostJustAfterItsGuardsLineHasShrunk) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(moved), "moved");
 }
 
+TEST(DownGuards, AreNotDialledWithoutPauseWhileAnotherLinkHasAQueue) {
+  LoadedHost host(4);
+  host.set_line(0, 300);
+  kill(*host.guards[1]);
+  host.download(60, 30s);
+  host.download(500, 15s);
+  EXPECT_LT(host.dials(1), 20);
+}
+
 TEST(DownGuards, AHostDrawsOneMoreOnceAllOfAColourAreMarkedDown) {
   LoadedHost host(1);
   for (Member* guard : host.guards) guard->process->freeze(true);
