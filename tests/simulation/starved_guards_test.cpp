@@ -101,10 +101,42 @@ bool crowd_moves_host(std::uint64_t seed, std::size_t before, Duration after) {
 }
 
 // A known issue. To the host this is a guard that was starved under a load that it had carried.
-TEST(EarlierLoad, ACrowdCanMoveAHostJustAfterItsGuardsLineHasShrunk) {
+TEST(EarlierLoad, ACrowdCanMoveAHostAfterItsGuardsLineHasShrunk) {
   bool moved = false;
   for (std::uint64_t seed = 1; seed <= 8 && !moved; ++seed) moved = crowd_moves_host(seed, 300, 5s);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(moved), "moved");
+}
+
+// A known issue. The load does not yet count as usual.
+TEST(StarvedGuard, CanKeepAHostWhoseLoadIsOnlySecondsOld) {
+  LoadedHost host(1);
+  host.download(200, 8s);
+  host.delay(0, 200ms);
+  host.download(200, 5s);
+  const bool has_left = host.uses(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_left), "has_left");
+}
+
+// A known issue, by design: such a load could fill an honest guard.
+TEST(StarvedGuard, CanKeepANodeThatAsksForOverAQuarterOfItsWeight) {
+  LoadedHost host(1);
+  host.download(800, 10s);
+  host.delay(0, 200ms);
+  host.download(800, 10s);
+  const bool has_left = host.uses(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_left), "has_left");
+}
+
+// A known issue. Lateness moves work only between the first two.
+TEST(StarvedGuard, CanKeepAHostWhoseOtherGuardIsSilent) {
+  LoadedHost host(1);
+  host.freeze_authority();
+  host.download(200, 20s);
+  host.delay(1, 200ms);
+  host.guards[0]->process->freeze(true);
+  host.download(200, 15s);
+  const bool has_left = host.uses(2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_left), "has_left");
 }
 
 TEST(DownGuards, AreNotDialledWithoutPauseWhileAnotherLinkHasAQueue) {
