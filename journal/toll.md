@@ -59,7 +59,7 @@ Only the chosen design was built. The others were weighed on paper.
 | Priority | The usual | The lowest, as for a visit's puzzles: beside one busy process that is 1.5% of a core, and the host would not be published |
 | Order | One at a time: a quorum's first, the present period first, the cheapest first | By turns: 2,000 tolls of a second would end, on average, twice as late |
 | How many queues | One for each colour | One for the host. It would use all threads for one colour's backlog, but a price learned behind one colour's guards would set when the other's see a Put |
-| A seat that has named its price | Is asked again with the work, or after 1/16 to 1/8 of a period | Never without work: a host would go on with eight minutes' work, or do without that seat, after the price had fallen |
+| A seat that has named its price | Is asked again with the work, or after 1/16 to 1/8 of a period, or [when a quorum's price falls](#a-price-that-falls) | Never without work: a host would go on with eight minutes' work, or do without that seat, after the price had fallen |
 
 ### What a shared queue can reveal
 
@@ -70,6 +70,24 @@ No secret, circuit or solution is shared between services, and each Put has its 
 - The two colours still share the machine's cores.
 
 The threat model already grants that services on one host can be linked. None of this was tried as an attack.
+
+### A price that falls
+
+That wait was [too long for a service without a quorum](bugs/directory/stale-price.md). Again only the chosen cure was built.
+
+| Who asks again | Why not |
+|---|---|
+| Each descriptor, by its own clock | It shares nothing, but it must ask three seats to be sure of one that has fallen. For 2,000 services that is 200 Puts a second, each on a new stem, for as long as they wait |
+| One for each seat, and the rest when that seat's price falls | One seat could lower its price for one key, and list the keys that come straight back: those of the same host |
+| The head of the whole queue | It sees one arc, and the price may have fallen at another |
+| All, when a seat's incarnation changes | Prices also fall as descriptors expire |
+| **Chosen:** one for each arc, every 8 to 16 s, and the rest within 15 s once the price of its *quorum* has fallen | |
+
+A seat so gets at most one unpaid Put in 8 s from a host's colour, for each of its arcs and periods, however many services wait. A host that waits at 100 arcs still sends about 60 a second.
+
+**Linking.** No price, solution or stem passes between services, only the moment to ask, and only within one colour and one arc. One or two seats cannot move a quorum's price while the other seats agree, so they cannot call up the rest.
+Three can, and so can one on which the quorum happens to turn. Those are the seats that could already move one service's Put by another's toll, so nobody gains that power. But their signal is sharper than it was: a burst within 15 s, where they had to compare gaps.
+They can repeat it about twice a minute. Any seat sees which key asks often, and that others wait quietly, as the gaps already told it of a large host. When an honest price falls, it sees a host's keys return within the same half minute as every other host's. None of this was tried as an attack.
 
 ### Measured
 

@@ -17,6 +17,8 @@ constexpr Duration kLongestFirstTry = 5s;
 constexpr Duration kUsualPublish = 10s;
 // Answers that come far apart must be confirmed, which needs their stems again.
 constexpr Duration kStemsKept = 1min;
+// A toll that will be solved so soon is not worth asking about.
+constexpr Duration kShortToll = 5s;
 // Between tries at one seat, while the descriptor is not acknowledged and after it is.
 constexpr Duration kLongestPause = 8s;
 constexpr Duration kLongestLatePause = 60s;
@@ -69,7 +71,9 @@ Publication::Publication(const PublicationContext& context, TollPayer& payer, By
       digest_(descriptor_digest(descriptor_)),
       started_(context.scheduler.now()),
       timer_(context.scheduler),
-      review_(context.scheduler) {
+      review_(context.scheduler),
+      price_(
+          context.prices, [this] { scout(); }, [this](Duration spread) { ask_prices(spread); }) {
   const auto parsed = parse_descriptor(descriptor_).value_or(wire::Descriptor{});
   precedence_ = precedence_of(parsed);
   key_ = parsed.certificate.blinded;
@@ -158,6 +162,7 @@ void Publication::step() {
   if (now >= audit_at_) audit();
   acknowledge();
   pay_tolls();
+  watch_price();
   Time wake = std::min({offer_to_seats(), offer_to_spares()});
 
   const bool waiting = std::ranges::any_of(holders_, &Holder::waiting);
@@ -377,6 +382,26 @@ void Publication::pay_tolls() {
              [this] { step_soon(); });
 }
 
+void Publication::watch_price() {
+  if (payer_.effort() == 0 && !price_.waiting()) return;
+  const auto price = toll_for_quorum();
+  if (!price) return price_.leave();
+  price_.update({seating_.arc.ring.period, seating_.arc.index}, *price, solved());
+}
+
+void Publication::scout() {
+  if (has_begun() && payer_.time_left() > kShortToll) ask_prices(0s);
+}
+
+void Publication::ask_prices(Duration spread) {
+  const Time now = context_.scheduler.now();
+  for (Holder& one : holders_) {
+    if (one.toll > 0 && seating_.has(one.id))
+      one.again_at = std::min(one.again_at, now + context_.random.between(0s, spread));
+  }
+  step_soon();
+}
+
 // A seat that has yet to answer is taken to ask nothing. Nothing if no toll would make a quorum.
 std::optional<puzzle::Effort> Publication::toll_for_quorum() const {
   std::vector<puzzle::Effort> asked;
@@ -465,7 +490,8 @@ void Publication::take(Holder& holder, Time asked, const std::optional<Bytes>& b
       pause_after(holder.tries + more,
                   acknowledgement_ || holder.was_down ? kLongestLatePause : kLongestPause,
                   context_.random);
-  // It is asked again once that is solved. Until then only a lower price could be learned.
+  // It is asked again once that is solved. Until then only a lower price could be learned, which
+  // TollWatch looks out for if a quorum depends on it.
   if (is_price)
     holder.again_at =
         context_.scheduler.now() + context_.random.between(audit_gap(), 2 * audit_gap());

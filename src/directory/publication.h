@@ -10,6 +10,7 @@
 #include "directory/rings.h"
 #include "directory/toll.h"
 #include "directory/toll_queue.h"
+#include "directory/toll_watch.h"
 #include "directory/turnstile.h"
 
 namespace lh {
@@ -43,6 +44,7 @@ struct PublicationContext {
   RosterRings& rings;
   Turnstile& repairs;
   UpkeepGate& gate;
+  TollWatch& prices;
   std::function<std::unique_ptr<Courier>()> courier;
   // See PublisherPool.
   const std::function<const Roster*()>& settled;
@@ -144,6 +146,9 @@ class Publication {
   std::vector<Holder*> idle_holders(Haste haste);
   Duration audit_gap() const;
   void pay_tolls();
+  void watch_price();
+  void scout();
+  void ask_prices(Duration spread);
   std::optional<puzzle::Effort> toll_for_quorum() const;
   std::optional<puzzle::Solution> solution() const;
   puzzle::Effort solved() const { return solution().value_or(puzzle::Solution{}).effort; }
@@ -185,6 +190,7 @@ class Publication {
   Time audit_hurried_at_ = Time::min();
   Timer timer_;
   Timer review_;
+  TollWatch::Waiter price_;
 };
 
 }  // namespace lh

@@ -27,8 +27,8 @@ constexpr Duration kTwinPause = 1s;
 Publisher::Publisher(PublisherPool& pool, Options options)
     : pool_(pool),
       options_(std::move(options)),
-      context_{pool.scheduler(), pool.random(),    pool.rings(), pool.repairs(),
-               pool.gate(),      options_.courier, pool.settled, options_.online},
+      context_{pool.scheduler(), pool.random(),    pool.rings(), pool.repairs(), pool.gate(),
+               pool.prices(),    options_.courier, pool.settled, options_.online},
       subscription_(pool.roster().subscribe([this] { review(); })),
       report_(pool.scheduler()) {}
 

@@ -2,6 +2,7 @@
 
 #include "directory/rings.h"
 #include "directory/toll_queue.h"
+#include "directory/toll_watch.h"
 #include "directory/turnstile.h"
 
 namespace lh {
@@ -19,7 +20,8 @@ class PublisherPool {
         gate_(gate),
         first_tries_(scheduler, {fewest_at_once, kMostFirstTries}, gate),
         repairs_(scheduler, {2 * fewest_at_once, kMostRepairs}, gate),
-        tolls_(scheduler, std::move(solvers)) {}
+        tolls_(scheduler, std::move(solvers)),
+        prices_(scheduler, random) {}
 
   // If it gives a roster, repairs wait until that one shows the change: see SettledRoster.
   std::function<const Roster*()> settled = [] { return nullptr; };
@@ -38,6 +40,7 @@ class PublisherPool {
   // How many descriptors have set out.
   std::uint64_t begun() const { return first_tries_.begun(); }
   TollQueue& tolls() { return tolls_; }
+  TollWatch& prices() { return prices_; }
 
  private:
   static constexpr std::size_t kMostFirstTries = 512;
@@ -51,6 +54,7 @@ class PublisherPool {
   Turnstile first_tries_;
   Turnstile repairs_;
   TollQueue tolls_;
+  TollWatch prices_;
 };
 
 }  // namespace lh

@@ -14,6 +14,6 @@ And a standby, started beside a host with 3,500 private services, took over up t
 **Fix.** [`TollQueue`](../../toll.md#paying-off-the-loop) solves them on threads, one after another. A seat that has named its price gets its next Put when that is solved, and a Put is encoded as it leaves.
 `status` and the log give the effort and the time.
 
-**Cost.** While tolls are owed, a host works on up to as many more threads as `--threads` says, and two at least, at the usual priority. A price that falls is noticed in 15 to 30 minutes, and not in 8 s.
+**Cost.** While tolls are owed, a host works on up to as many more threads as `--threads` says, and two at least, at the usual priority. A price that falls was noticed in 15 to 30 minutes, and not in 8 s, [until that was fixed](stale-price.md).
 
 **Tests.** `TollLine.*`, `Paying.ASeatIsSentOnePutForItsPriceAndOneWithTheWorkAndSparesNone`, and `test_a_full_directory_refuses_in_words_and_evicts_nothing`, in which real processes pay again.

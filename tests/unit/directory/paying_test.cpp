@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "scene.h"
 #include "wire/codec.h"
@@ -35,6 +34,25 @@ class Tolled {
     return publisher.status().toll;
   }
 
+  // More services, on the same arc.
+  void add_neighbours(std::size_t count) {
+    const Period period = scene.period();
+    while (neighbours.size() < count) {
+      const IdentityKey identity(scene.random.draw<Secret>());
+      Delegation keys = delegate(identity, period, scene.options.period);
+      if (scene.roster().ring(period)->arc_of(keys.certificate.blinded) != scene.arc(period).index)
+        continue;
+      Publisher::Options options{identity.public_key(), [keys](Period) { return keys; },
+                                 [this] { return std::make_unique<Gate>(*this); }};
+      options.period = period;
+      neighbours.emplace_back(pool, std::move(options)).set_contents({});
+    }
+  }
+  std::size_t neighbours_acknowledged() const {
+    return std::ranges::count_if(
+        neighbours, [](const Publisher& one) { return !one.acknowledgements().empty(); });
+  }
+
   Scene scene;
   const std::vector<World::Node> seats = scene.seats();
   std::map<NodeId, Effort> tolls;
@@ -42,12 +60,14 @@ class Tolled {
   // The effort of each Put, by directory.
   std::map<NodeId, std::vector<Effort>> puts;
   std::set<puzzle::Solution> solutions;
+  std::set<Bytes> descriptors;
   PublisherPool pool{scene.scheduler, scene.random, scene.rings(scene.service), scene.gate,
                      scene.solvers};
   Publisher publisher{
       pool,
       {scene.identity.public_key(), [this](Period period) { return scene.delegation(period); },
        [this] { return std::make_unique<Gate>(*this); }}};
+  std::list<Publisher> neighbours;
 
  private:
   class Gate final : public Courier {
@@ -60,6 +80,7 @@ class Tolled {
       if (put == nullptr) return usual_->ask(directory, request, std::move(done));
       const Effort paid = put->work.value_or(puzzle::Solution{}).effort;
       host_.puts[directory].push_back(paid);
+      host_.descriptors.insert(put->descriptor);
       if (put->work) host_.solutions.insert(*put->work);
       const auto toll = host_.tolls.find(directory);
       if (toll == host_.tolls.end() || (paid >= toll->second && host_.takes_work))
@@ -156,18 +177,35 @@ TEST(Paying, APriceThatHasFallenIsFoundOut) {
   host.scene.slice_time = 5min;
   host.scene.run(1s);
   host.tolls.clear();
-  host.scene.run_signed(host.scene.calendar().length() / 8);
+  host.scene.run_signed(45s);
   EXPECT_TRUE(host.acknowledged());
 }
 
-// A known issue: the promise is expected to fail.
-TEST(Paying, APriceThatHasFallenCanKeepAServiceUnpublishedForMinutes) {
-  Tolled host({22, 22, 22});
-  host.scene.slice_time = 5min;
-  host.scene.run(1s);
-  host.tolls.clear();
+TEST(Paying, EveryServiceThatLacksAQuorumSoonLearnsThatItsPriceHasFallen) {
+  Tolled host({22, 22, 22, 22, 22, 22, 22});
+  host.scene.slice_time = 1h;
+  host.add_neighbours(40);
+  host.scene.run_signed(1min);
+  EXPECT_EQ(host.neighbours_acknowledged(), 0U);
+  for (std::size_t i = 2; i < host.seats.size(); ++i)
+    host.tolls.erase(host.scene.id(host.seats[i]));
   host.scene.run_signed(45s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(host.acknowledged()), "acknowledged");
+  EXPECT_TRUE(host.acknowledged());
+  EXPECT_EQ(host.neighbours_acknowledged(), 40U);
+}
+
+TEST(Paying, OneServiceAsksAgainForAllAndNoSeatAloneCanCallUpTheRest) {
+  Tolled host({22, 22, 22, 22, 22, 22, 22});
+  host.scene.slice_time = 1h;
+  host.add_neighbours(40);
+  host.scene.run_signed(5s);
+  host.puts.clear();
+  host.descriptors.clear();
+  host.scene.run_signed(1min);
+  host.tolls.erase(host.scene.id(host.seats[0]));
+  host.scene.run_signed(1min);
+  EXPECT_EQ(host.descriptors.size(), 1U);
+  EXPECT_THAT(host.puts, Each(testing::Pair(testing::_, testing::SizeIs(testing::Le(16U)))));
 }
 
 TEST(Paying, SeatsThatRefuseTheWorkHaveFailedAndAreNamed) {
