@@ -49,7 +49,7 @@ Not tried: dividing the cap among the loops, which would give a private service 
 
 - Received bytes count only as they reach the backend, so an upload's first window arrives at the line's speed.
 - 16 slow sessions cost an attacker little more than the cap itself, and keep others `busy`. No work is asked of a session that is already in.
-- All services share the cap, whatever their colours, as they share the line, though [each is sure of a part](bugs/backend/cap-locks-out-ssh.md). It is now far cheaper to fill, and so to link two of them. The threat model says so.
+- All services share the cap, whatever their colours, as they share the line, though [a crowd at one leaves a little room at the others](bugs/backend/cap-locks-out-ssh.md). It is now far cheaper to fill, and so to link two of them. The threat model says so.
 
 ### Several loops
 

@@ -9,13 +9,16 @@ namespace {
 // A host is busy while a round takes longer. Past twice this, turns are as short as they can be.
 // Half of it can be saved up.
 constexpr Duration kLongestRound = 500ms;
+// Past this no service has room, whatever it has used. At the least cap, a longer round makes
+// transfers so slow that their servers give up.
+constexpr Duration kFullRound = 750ms;
 // So 16 transfers fit in a round, or under a higher cap one for each 32 kB/s.
 constexpr std::uint64_t kTurnsInASecond = 32;
 constexpr std::uint64_t kLeastTurn = 2 << 10;
 constexpr std::uint64_t kMostTurn = 16 << 10;
 // A little less than a visit costs besides its bytes. The rest is paid as overhead.
 constexpr std::uint64_t kSetUp = 6 << 10;
-// A service that has had more than its part is sure of that again after so long.
+// A service that has had more than its part is within it again after so long.
 constexpr Duration kLongestDebt = 1min;
 
 }  // namespace
@@ -154,13 +157,16 @@ std::unique_ptr<Pipe> BandwidthCap::meter(std::unique_ptr<Pipe> pipe,
   return std::make_unique<Metered>(*this, std::move(pipe), std::move(turns));
 }
 
-bool BandwidthCap::has_room() {
+bool BandwidthCap::has_room() { return is_round_within(kLongestRound); }
+
+bool BandwidthCap::is_round_within(Duration longest) {
   pay_overhead();
-  return std::max(sending_.load(), receiving_.load()) <= scheduler_.now() + kLongestRound;
+  return std::max(sending_.load(), receiving_.load()) <= scheduler_.now() + longest;
 }
 
 bool BandwidthCap::Part::has_room() {
-  return cap_.has_room() || paid_until_ <= cap_.scheduler_.now();
+  const bool is_within_part = paid_until_ <= cap_.scheduler_.now();
+  return cap_.is_round_within(is_within_part ? kFullRound : kLongestRound);
 }
 
 void BandwidthCap::Part::admit() {

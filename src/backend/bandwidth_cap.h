@@ -15,8 +15,9 @@ class BandwidthCap {
   // One session's share, which its streams have in common.
   struct Turns;
 
-  // One service's use. However full the host is, a service has room while it keeps within an equal
-  // part of half the cap, so that a crowd at one shuts nobody out of another.
+  // One service's use. While that is within an equal part of half the cap, the service has room
+  // for a little longer than the others. So a crowd at one leaves room at another.
+  // This decides only who is let in: turns go by session.
   class Part {
    public:
     explicit Part(BandwidthCap& cap) : cap_(cap) { ++cap_.parts_; }
@@ -52,6 +53,7 @@ class BandwidthCap {
   class Metered;
   using Clock = std::atomic<Time>;
 
+  bool is_round_within(Duration longest);
   Duration cost(std::uint64_t bytes) const;
   // For bytes that began to pass then. Returns when the clock allows more.
   Time pay(Clock& clock, std::uint64_t bytes, Time since) const;

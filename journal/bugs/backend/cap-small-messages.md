@@ -10,6 +10,6 @@
 
 **Cost.** Such feeds fill a small cap, so their lines come in batches and new visitors are `busy`.
 
-**Limits.** Short messages *from* visitors are each acknowledged in a cell, which the cap cannot hold back. That was not measured.
+**Limits.** Short messages *from* visitors are each acknowledged in a cell, which the cap cannot hold back. That is [still open](visitors-messages-pass-cap.md).
 
 **Test.** `CappedSession.ShortMessagesCostTheirCells` failed without the fix.

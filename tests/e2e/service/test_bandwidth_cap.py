@@ -4,6 +4,7 @@ import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
+from threading import Thread
 
 import pytest
 from harness import SocksError, eventually, read_exactly, run
@@ -80,6 +81,30 @@ def test_a_host_at_its_cap_is_busy_and_goes_on_with_those_it_has(lab, network, c
     for stream in streams:
         stream.close()
     eventually(serves_again)
+
+
+def test_many_services_admit_no_more_transfers_than_the_cap_carries(lab, network, client):
+    def endless(stream):
+        with suppress(OSError):
+            while True:
+                stream.sendall(FILE)
+
+    def drain(stream):
+        with suppress(OSError):
+            while stream.recv(1 << 16):
+                pass
+
+    backend = lab.backend(endless)
+    services = {f"s{number}": {80: backend} for number in range(16)}
+    host = lab.host_many(network, services, "--bandwidth=50kB/s")
+    with pytest.raises(SocksError) as refusal:
+        for address in [host.address_of(name) for name in services]:
+            stream = lab.enter_context(client.connect(address))
+            # Each is under way before the next, however slow the machine is.
+            read_exactly(stream, 1)
+            Thread(target=drain, args=[stream], daemon=True).start()
+    host.kill()
+    assert refusal.value.code == BUSY
 
 
 def test_a_cap_that_leaves_no_room_for_refusals_is_refused(lab, network):

@@ -108,6 +108,32 @@ TEST_F(CappedSession, ACrowdAtOneServiceLeavesAnotherItsPart) {
   EXPECT_NEAR(admitted, 40, 2);
 }
 
+TEST_F(CappedSession, ManyServicesTogetherAdmitNoMoreThanCanBeCarried) {
+  std::list<BandwidthCap::Part> services;
+  while (services.size() < 200) services.emplace_back(cap);
+  for (BandwidthCap::Part& service : services) {
+    world.clock.advance(500ms);
+    if (!service.has_room()) continue;
+    service.admit();
+    turns = service.make_turns();
+    world.open(true).backend.write(20 * kRate);
+  }
+  std::vector<std::uint64_t> before;
+  before.reserve(world.talks.size());
+  for (const sim::Talk& each : world.talks) before.push_back(each.visitor.received);
+  world.clock.advance(20s);
+  std::size_t index = 0;
+  for (const sim::Talk& each : world.talks) {
+    const std::uint64_t got = each.visitor.received - before[index++];
+    // Three fifths of what each gets when one service fills the host.
+    EXPECT_TRUE(&each == &talk || got > 20 * 3750U) << got;
+  }
+  EXPECT_GT(world.talks.size(), 20U);
+  // Their turns must go before the services do.
+  world.host.reset();
+  turns.reset();
+}
+
 TEST_F(CappedSession, KeepsHalfOfTheCapThoughOverheadAloneIsOverIt) {
   talk.backend.write(100 * kRate);
   for (int second = 0; second < 20; ++second) {
