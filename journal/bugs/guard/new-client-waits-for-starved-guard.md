@@ -9,7 +9,7 @@
 **Fix.** Once its first stem of a colour has taken 2 s, a node keeps timing the guard, and counts an unanswered handshake as an owed echo. It takes the guard to be at most 150 ms away, and rationing is no excuse.
 The trial is the usual one, so the second guard must be prompt, and must not ration. A refusal is an answer, and moves nothing. No far side has been reached in that colour, so none can have chosen the load; the other colour's load still rules a move out.
 
-**Result.** In the same case, all 1,200 were ready within 7 s, in one run.
+**Result.** In the same case, all 1,200 were ready within 7 s in one run, and within 11 s in another, on a busy machine.
 
 **Cost.** A client that is over about 0.6 s from its guard, or starts in an overload, dials its second guard. Failed trials are 5 s apart, and then twice as far each time.
 
