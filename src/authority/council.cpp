@@ -179,7 +179,11 @@ void Council::receive(const NodeId& from, ByteSpan message) {
   const Overloaded handlers{
       [&](const wire::Status& status) { handle(from, *index, status); },
       [&](const wire::SignedReport& report) {
-        if (report.authority != *index || !reports_->add(report)) return;
+        if (report.authority != *index) return;
+        // Even one that comes too late for its height shows what the sender runs.
+        colleagues_[from].keeps_rings =
+            report.report.extensions.get<wire::KeepsRings>().has_value();
+        if (!reports_->add(report)) return;
         colleagues_[from].reported = scheduler_.now();
         auto& motions = colleagues_[from].motions;
         motions.clear();
@@ -380,8 +384,10 @@ void Council::report(bool needed) {
   const bool is_news = sent != nullptr && (sent->report.wishes != wishes ||
                                            late_marks_in(sent->report).places != marks.places);
   if (!(wanted && outdated) && !is_news) return;
+  const bool all_keep_rings =
+      std::ranges::all_of(colleagues_, [](const auto& entry) { return entry.second.keeps_rings; });
   const auto own = write_report(view_.chain(), key_, *self_, view_.wall(), std::move(wishes),
-                                world_.capacities(), marks);
+                                world_.capacities(), marks, {.all_do = all_keep_rings});
   reports_->add_own(own);
   reported_at_ = scheduler_.now();
   reports_changed_ = true;

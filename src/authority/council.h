@@ -49,6 +49,7 @@ class Council final : Agreement::Host {
     // In its last report, and when that came.
     std::vector<wire::Motion> motions;
     Time reported{};
+    bool keeps_rings = false;
   };
 
   // `record` is nothing if the disk has none.

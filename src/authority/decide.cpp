@@ -300,13 +300,22 @@ class Drafter {
     for (wire::Change& change : due) make(std::move(change));
   }
 
+  // Release 0.5.0 would work out another entry, and it may vote though the value lacks its report.
+  // So an honest authority must also say that every other keeps rings.
+  bool all_keep_rings() const {
+    std::size_t witnesses = 0;
+    for (const auto& [index, report, signature] : reports_) {
+      const auto keeps = report.extensions.get<wire::KeepsRings>();
+      if (!keeps) return false;
+      witnesses += keeps->all_do ? 1 : 0;
+    }
+    return witnesses > faults_of(roster_.authorities().size());
+  }
+
   // The last ring is kept for deriving others from, and so is the one before a late ring. Any other
-  // is kept for the notes that hosts left on the derived ring before the next was announced. That
-  // needs every report, so that no authority of an earlier release works out another entry.
+  // is kept for the notes that hosts left on the derived ring before the next was announced.
   void drop_rings() {
-    const bool keeps_notes = std::ranges::all_of(reports_, [](const wire::SignedReport& one) {
-      return one.report.extensions.get<wire::KeepsRings>().has_value();
-    });
+    const bool keeps_notes = all_keep_rings();
     const std::vector<RingPtr> rings = edit_.rings;
     for (std::size_t i = 0; i + 1 < rings.size(); ++i) {
       const RingRecord& after = rings[i + 1]->record();

@@ -3,7 +3,6 @@
 #include "authority/decide.h"
 #include "authority/old_vote.h"
 #include "wire/codec.h"
-#include "wire/kept_rings.h"
 
 namespace lh {
 namespace {
@@ -25,7 +24,7 @@ Digest share_for(const Chain& chain, const NodeKey& key, Height height) {
 wire::SignedReport write_report(const Chain& chain, const NodeKey& key, std::size_t self,
                                 WallTime clock, std::vector<wire::Wish> wishes,
                                 std::vector<wire::CapacityStep> capacities,
-                                const wire::LateMarkChanges& marks) {
+                                const wire::LateMarkChanges& marks, wire::KeepsRings keeps_rings) {
   const RosterState& state = chain.roster()->state();
   const Height height = state.height + 1;
   wire::Report report{.height = height,
@@ -34,7 +33,7 @@ wire::SignedReport write_report(const Chain& chain, const NodeKey& key, std::siz
                       .wishes = std::move(wishes),
                       .capacities = std::move(capacities)};
   if (!marks.places.empty()) report.extensions.set(marks);
-  report.extensions.set(wire::KeepsRings{});
+  report.extensions.set(keeps_rings);
   if (state.draw) report.share = share_for(chain, key, state.draw->height);
   const Signature signature = key.sign(kLabel, signed_part(chain, wire::encode(report)).bytes);
   return {static_cast<std::uint8_t>(self), std::move(report), signature};

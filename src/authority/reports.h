@@ -4,6 +4,7 @@
 
 #include "roster/chain.h"
 #include "wire/agreement.h"
+#include "wire/kept_rings.h"
 #include "wire/late_marks.h"
 
 namespace lh {
@@ -13,7 +14,8 @@ namespace lh {
 wire::SignedReport write_report(const Chain& chain, const NodeKey& key, std::size_t self,
                                 WallTime clock, std::vector<wire::Wish> wishes,
                                 std::vector<wire::CapacityStep> capacities = {},
-                                const wire::LateMarkChanges& marks = {});
+                                const wire::LateMarkChanges& marks = {},
+                                wire::KeepsRings keeps_rings = {});
 
 // The latest report of each authority for one height, and the entries that values make.
 class Reports {

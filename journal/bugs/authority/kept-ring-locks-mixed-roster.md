@@ -1,11 +1,18 @@
-# A kept ring can stop the roster during an upgrade from 0.5.0
+# A kept ring could stop the roster during an upgrade from 0.5.0
 
 **Found by** a model tester.
 
 **How it showed.** Three authorities were upgraded, and the fourth was down as a ring expired. One of the three was killed in the middle of a vote, and the fourth came back. No entry came until that was upgraded too. This came with [keeping rings](../../revocation-notes.md).
 
-**Cause, as read.** `drop_rings` keeps a ring if all the reports in the value ask for that, and three are a quorum. The two survivors must propose that value for ever, and 0.5.0 works out another entry from it.
+**Cause.** `drop_rings` kept a ring if all the reports in the value asked for that, and three are a quorum. The two survivors must propose that value for ever, and 0.5.0 works out another entry from it.
 
-**Open.** No attempt has been made yet.
+**Fix.** The extension carries a flag: the last report that its author had from every other authority had the extension too. A ring is kept only if more reports set it than may lie.
+A report that comes too late for its height counts for the flag, so a slow authority cannot go back to 0.5.0 unseen.
 
-**Test.** `Rules.AQuorumCanKeepARingThatAnAuthorityOfRelease050Drops` is expected to fail. It tests the rule, and runs no old program.
+**Considered.** Asking for a report from every authority lets one that is down cost the ring. A voted start would be exact, but takes a capability, and a week.
+
+**Cost.** One byte in each report. An authority forgets the others when it restarts, so a ring goes at the time that 0.5.0 would drop it if all restart at once, or if two of four have restarted since another went down. So it does when an authority is added. That is by reading.
+
+**Left.** An authority that ran this release, and returns as 0.5.0 just when the rest are locked on an entry that keeps a ring, stops the roster as before, until it is upgraded again or the fourth returns. While it is down, nothing tells it from one that will return unchanged. That is by reading too, and has no test.
+
+**Tests.** `Rules.AQuorumKeepsNoRingThatAnAuthorityOfRelease050Drops` and `Voting.AnAuthoritySaysThatAllKeepRingsOnlyIfEachLastReportedSo`. Neither runs an old program.

@@ -39,7 +39,8 @@ class Rules : public testing::Test {
     std::vector<wire::SignedReport> all;
     all.reserve(3);
     for (std::size_t i = 0; i < 3; ++i) {
-      all.push_back(write_report(network_.chain, network_.keys[i], i, clock_.wall(), wishes));
+      all.push_back(write_report(network_.chain, network_.keys[i], i, clock_.wall(), wishes, {}, {},
+                                 {.all_do = i < say_all_keep_rings_}));
       if (i < reports_of_050_) all.back().report.extensions = {};
     }
     return all;
@@ -87,6 +88,7 @@ class Rules : public testing::Test {
   std::vector<wire::Change> changes_;
   std::set<NodeId> cannot_store_;
   std::size_t reports_of_050_ = 0;
+  std::size_t say_all_keep_rings_ = 3;
 };
 
 class PublicRules : public Rules {
@@ -143,6 +145,8 @@ TEST_F(Rules, RingsComeHalfAPeriodAheadAndGoWhenTheyExpire) {
 }
 
 TEST_F(Rules, ARingIsKeptForNotesUntilAPeriodAfterTheNextWasAnnounced) {
+  // The third has just restarted, and has not heard from the fourth.
+  say_all_keep_rings_ = 2;
   found();
   const Calendar calendar = roster().calendar();
   const Period first = ring()->period();
@@ -316,19 +320,18 @@ TEST_F(Rules, TheNextRingCanSeatThreeWhoseStoresFailedOneByOne) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stuck, 0U), "stuck");
 }
 
-// A known issue: the promise is expected to fail. The fourth authority has not reported, and may
-// run 0.5.0. It must work out the same entry, though it reads no word of keeping rings.
-TEST_F(Rules, AQuorumCanKeepARingThatAnAuthorityOfRelease050Drops) {
+// The fourth authority has not reported, and may run 0.5.0. It must work out the same entry, though
+// it reads no word of keeping rings, and though one of the three lies about it.
+TEST_F(Rules, AQuorumKeepsNoRingThatAnAuthorityOfRelease050Drops) {
+  say_all_keep_rings_ = 1;
   found();
-  bool differ = false;
-  for (Duration passed{}; passed < 30min && !differ; passed += 1s) {
+  for (Duration passed{}; passed < 30min; passed += 1s) {
     run(1s);
     std::vector<wire::SignedReport> three = next_reports();
-    const std::size_t changes = decide(roster(), three).changes.size();
+    const Bytes changes = wire::encode(decide(roster(), three).changes);
     for (wire::SignedReport& each : three) each.report.extensions = {};
-    differ = decide(roster(), three).changes.size() != changes;
+    ASSERT_EQ(wire::encode(decide(roster(), three).changes), changes);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(differ), "differ");
 }
 
 TEST_F(Rules, SeatsThatCannotStoreStillCountTowardsAFetch) {

@@ -1,6 +1,7 @@
 // Four councils, whose links and processes a test controls.
 #include <gtest/gtest.h>
 
+#include <array>
 #include <deque>
 #include <set>
 
@@ -23,12 +24,17 @@ class Voting : public testing::Test, public Node::Surroundings {
   }
 
   void send(Node& from, const NodeId& to, ByteSpan bytes) override {
-    const bool is_vote =
-        std::holds_alternative<wire::Vote>(wire::decode<wire::AgreementMessage>(bytes).value());
-    if (is_vote && losing_votes_) return;
+    auto decoded = wire::decode<wire::AgreementMessage>(bytes).value();
+    if (std::holds_alternative<wire::Vote>(decoded) && losing_votes_) return;
+    if (auto* sent = std::get_if<wire::SignedReport>(&decoded)) {
+      says_all_keep_rings_[from.index] =
+          sent->report.extensions.get<wire::KeepsRings>().value().all_do;
+      // This spoils the signature, so the report is in no value, like one that always comes late.
+      if (from.index == runs_050_) sent->report.extensions = {};
+    }
     Node& target = nodes_[index_of(to)];
     const NodeId sender = network_.keys[from.index].public_key();
-    timers_.emplace_back(clock_).start(delay_, [&target, sender, message = copy_of(bytes)] {
+    timers_.emplace_back(clock_).start(delay_, [&target, sender, message = wire::encode(decoded)] {
       if (target.council) target.council->receive(sender, message);
     });
   }
@@ -84,6 +90,8 @@ class Voting : public testing::Test, public Node::Surroundings {
   std::set<std::size_t> closed_;
   Duration delay_ = 10ms;
   bool losing_votes_ = false;
+  std::optional<std::size_t> runs_050_;
+  std::array<bool, 4> says_all_keep_rings_{};
 };
 
 TEST_F(Voting, TheVoteOfAnAuthorityThatFellSilentIsNotCounted) {
@@ -142,6 +150,29 @@ TEST_F(Voting, AnEntryFromBeforeARestartDoesNotShowThatAVoteIsWithdrawn) {
   withdraw();
   nodes_[0].view->adopt(entry);
   EXPECT_EQ(answer(), WithdrawalOutcome::kUnknown);
+}
+
+TEST_F(Voting, AnAuthoritySaysThatAllKeepRingsOnlyIfEachLastReportedSo) {
+  const auto witnesses = [this] {
+    clock_.advance(30s);
+    return std::ranges::count(std::span(says_all_keep_rings_).first(3), true);
+  };
+  for (std::size_t i = 0; i < 3; ++i) start(i);
+  EXPECT_EQ(witnesses(), 0) << "the fourth has never reported";
+  runs_050_ = 3;
+  start(3);
+  EXPECT_EQ(witnesses(), 0);
+  runs_050_.reset();
+  EXPECT_EQ(witnesses(), 3);
+  runs_050_ = 3;
+  EXPECT_EQ(witnesses(), 0) << "it has gone back";
+  runs_050_.reset();
+  EXPECT_EQ(witnesses(), 3);
+  nodes_[3].stop();
+  EXPECT_EQ(witnesses(), 3) << "it is only down";
+  nodes_[0].stop();
+  start(0);
+  EXPECT_EQ(witnesses(), 2) << "the first has forgotten it";
 }
 
 }  // namespace
