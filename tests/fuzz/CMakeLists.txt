@@ -15,6 +15,7 @@ foreach(name
     directory/descriptor dirstore/directory dirstore/notices dirstore/seal_label
     directory/rings dirstore/seat dirstore/descriptor_store directory/toll feed/enrolment http/html
     http/http_message launcher/pasted_url
+    names/near_miss
     names/name names/name_list proxy/address_book proxy/browser_headers proxy/dialect proxy/error_page
     proxy/failure proxy/http_exchange proxy/http_proxy proxy/socks)
   list(APPEND sources ${src}/${name}.cpp)
