@@ -50,12 +50,11 @@ async function changed() {
   }
 }
 
-// The receiver keeps a file only while this goes on asking. A full one still takes a HEAD.
+// These questions also tell the receiver that the page is still open.
 async function follow(path, over) {
-  const ask = method => fetch(path, {method, signal: over.signal});
   for (let done; !over.signal.aborted; ) {
     await new Promise(next => setTimeout(next, 500));
-    const seen = await ask("GET").then(it => it.json()).catch(() => ask("HEAD")).catch(() => null);
+    const seen = await fetch(path, {signal: over.signal}).then(it => it.json()).catch(() => null);
     if (over.signal.aborted || !seen?.size) continue;
     bar.value = seen.done / seen.size;
     say(seen.done < seen.size ? `${Math.floor(100 * bar.value)}% has arrived.` : "Storing…");

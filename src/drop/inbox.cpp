@@ -22,10 +22,8 @@ constexpr std::size_t kLongestBoundary = 70;
 constexpr std::string_view kMessageName = "message.txt";
 constexpr std::string_view kCutName = "INCOMPLETE.txt";
 constexpr std::string_view kCutNote = "This tip was cut short, and may lack files.\n";
-// An open page asks twice a second. Its questions may stop for as long as a session takes to find a
-// new path, or as a browser lets a hidden tab sleep.
-constexpr auto kWatchedWithin = 2s;
-constexpr auto kLongestUnwatched = 75s;
+// A browser's hang-up comes right behind its request.
+constexpr auto kLongestHangUp = 10s;
 
 struct Refusal {
   unsigned status;
@@ -88,12 +86,14 @@ class Upload {
       exchange_.read_body([&](ByteSpan bytes) {
         transfer.advance(bytes.size());
         sink(bytes);
+        if (!unsettled_.empty() && is_watched()) settle();
       });
     };
     if (!form) {
       begin(exchange_.path());
       read_into([this](ByteSpan bytes) { write(bytes); });
-      return end();
+      end();
+      return settle_at_end();
     }
     const auto boundary = header_parameter(request.header("content-type").value_or(""), "boundary");
     if (!boundary || boundary->size() > kLongestBoundary) throw malformed();
@@ -105,6 +105,7 @@ class Upload {
       if (!parts.take(bytes)) throw malformed();
     });
     if (!parts.take_end()) throw malformed();
+    settle_at_end();
     if (count_ == 0)
       throw Refusal{400, "There was nothing to send", "Write a message, or choose a file."};
     if (tag_.empty()) return;
@@ -116,7 +117,7 @@ class Upload {
 
   // So that what was kept does not pass for the whole tip.
   void note_cut() const try {
-    if (count_ == 0 || tag_.empty()) return;
+    if (rows_.empty() || tag_.empty()) return;
     inbox_.kept->once(mark_of_note(), [this] {
       if (export_file(cut_note(), bytes_of(kCutNote))) inbox_.on_received(cut_note());
       return cut_note();
@@ -127,9 +128,17 @@ class Upload {
 
   // The files that are whole, under the names that were given: another would show what is there.
   std::string table() const { return rows_.empty() ? "" : "<table>\n" + rows_ + "</table>\n"; }
-  bool in_a_file() const { return file_.has_value(); }
+  bool in_a_file() const { return file_ || !unsettled_.empty(); }
 
  private:
+  // A message or file that is whole, and has no name yet.
+  struct Part {
+    std::unique_ptr<IncomingFile> file;
+    std::string name;
+    std::string shown;
+    std::optional<Digest> mark;
+  };
+
   Path cut_note() const { return inbox_.folder / (tag_ + std::string(kCutName)); }
   Digest mark_of_note() const {
     return hash("note of a tip", {bytes_of(form_ticket_), bytes_of(tag_)});
@@ -173,10 +182,11 @@ class Upload {
     }
     name_ = safe_name(name);
     if (!form_ticket_.empty()) mark_.emplace(form_ticket_, name);
-    file_.emplace(inbox_.folder);
+    const IncomingFile* beside = unsettled_.empty() ? nullptr : unsettled_.back().file.get();
+    file_ = std::make_unique<IncomingFile>(inbox_.folder, beside);
   }
   void store(ByteSpan bytes) {
-    file_.value().write(bytes);
+    file_->write(bytes);
     if (mark_) mark_->add(bytes);
   }
   void write(ByteSpan bytes) {
@@ -195,16 +205,25 @@ class Upload {
   void end() {
     if (const auto message = std::exchange(message_, std::nullopt)) keep_message(*message);
     if (!file_) return;
-    if (ticket_ != form_ticket_) await_page();
-    keep(unlike_a_message(tag_ + name_), name_);
+    unsettled_.push_back(finish(unlike_a_message(tag_ + name_), name_));
+    questions_ = transfer_.value().questions();
+    if (is_watched()) settle();
   }
   // Megabytes can still be on their way when a source closes the page, having picked the wrong
-  // file. So a page that asks after its upload must still be asking when a file has come.
-  void await_page() const {
-    for (auto waited = 0ms; transfer_.value().unwatched_for() > kWatchedWithin; waited += 100ms) {
-      if (waited >= kLongestUnwatched) throw Exchange::Cut();
+  // file. So a file from a page that asks after its upload waits, until the page asks again, or the
+  // request has ended with no hang-up behind it.
+  bool is_watched() const {
+    return ticket_ == form_ticket_ || transfer_.value().questions() > questions_;
+  }
+  void settle_at_end() {
+    for (auto waited = 0ms; !unsettled_.empty() && !is_watched() && waited < kLongestHangUp;
+         waited += 100ms) {
       exchange_.pause(100ms);
     }
+    settle();
+  }
+  void settle() {
+    for (const Part& part : std::exchange(unsettled_, {})) keep(part);
   }
   void keep_message(std::string_view message) {
     if (trimmed(message).empty()) return;
@@ -217,24 +236,27 @@ class Upload {
     }
     begin({});
     store(bytes_of(*text));
-    keep(tag_ + std::string(kMessageName), "Your message");
+    keep(finish(tag_ + std::string(kMessageName), "Your message"));
   }
-  void keep(const std::string& name, std::string_view shown) {
-    IncomingFile& file = file_.value();
+  Part finish(std::string name, std::string shown) {
+    file_->finish();
+    ++count_;
+    if (mark_) mark_->add(bytes_of(tag_));
+    return {std::move(file_), std::move(name), std::move(shown),
+            mark_ ? std::optional(mark_->finish()) : std::nullopt};
+  }
+  void keep(const Part& part) {
     const auto give_name = [&] {
-      Path path = file.keep(name);
+      Path path = part.file->keep(part.name);
       inbox_.on_received(path);
       return path;
     };
-    if (mark_) {
-      mark_->add(bytes_of(tag_));
-      inbox_.kept->once(mark_->finish(), give_name);
+    if (part.mark) {
+      inbox_.kept->once(*part.mark, give_name);
     } else {
       give_name();
     }
-    rows_ += fmt::format("<tr><td>{}<td>{}\n", escaped(shown), format_size(file.size()));
-    file_.reset();
-    ++count_;
+    rows_ += fmt::format("<tr><td>{}<td>{}\n", escaped(part.shown), format_size(part.file->size()));
   }
 
   const Inbox& inbox_;
@@ -243,7 +265,10 @@ class Upload {
   const std::string ticket_;
   const std::string form_ticket_;
   std::optional<Progress::Transfer> transfer_;
-  std::optional<IncomingFile> file_;
+  std::unique_ptr<IncomingFile> file_;
+  std::vector<Part> unsettled_;
+  // How many its page had asked when the last of those came.
+  std::uint64_t questions_ = 0;
   std::optional<KeptParts::Mark> mark_;
   std::string name_;
   std::string field_;

@@ -115,23 +115,23 @@ std::string safe_name(std::string_view given) {
   return name[0] == '.' || name[0] == '-' ? "_" + name : name;
 }
 
-IncomingFile::IncomingFile(const Path& folder)
+IncomingFile::IncomingFile(const Path& folder, const IncomingFile* beside)
     : path_(folder),
-      folder_(open_folder(folder)),
+      folder_(beside != nullptr ? beside->folder_ : std::make_shared<FileDescriptor>(open_folder(folder))),
       temporary_(".incomplete-" + to_hex(ByteSpan(Secret::generate().bytes).first(8))) {
-  check_room(folder_, 0, kSpareFiles);
+  check_room(*folder_, 0, kSpareFiles);
   file_ = FileDescriptor(
-      openat(folder_.get(), temporary_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+      openat(folder_->get(), temporary_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
   if (!file_) fail("begin");
 }
 
 IncomingFile::~IncomingFile() {
-  if (!temporary_.empty()) unlinkat(folder_.get(), temporary_.c_str(), 0);
+  if (!temporary_.empty()) unlinkat(folder_->get(), temporary_.c_str(), 0);
 }
 
 void IncomingFile::write(ByteSpan bytes) {
   // Only for bytes that have come: refusing a stated length would let anyone measure the disk.
-  check_room(folder_, bytes.size(), 0);
+  check_room(*folder_, bytes.size(), 0);
   size_ += bytes.size();
   while (!bytes.empty()) {
     const ssize_t size = ::write(file_.get(), bytes.data(), bytes.size());
@@ -140,17 +140,21 @@ void IncomingFile::write(ByteSpan bytes) {
   }
 }
 
-Path IncomingFile::keep(const std::string& name) {
+void IncomingFile::finish() {
   if (fsync(file_.get()) != 0) fail("write");
+  file_ = FileDescriptor();
+}
+
+Path IncomingFile::keep(const std::string& name) {
   // Whichever folder has the path by now, so that the path that is returned is true.
   const FileDescriptor folder = open_folder(path_);
   const auto [stem, extension] = split_extension(name);
   std::string kept = name;
   const auto take_name = [&] {
     const char* from = temporary_.c_str();
-    return rename_new(folder_.get(), from, folder.get(), kept.c_str()) ||
+    return rename_new(folder_->get(), from, folder.get(), kept.c_str()) ||
            (errno == EOPNOTSUPP &&
-            rename_over_own(folder_.get(), from, folder.get(), kept.c_str()));
+            rename_over_own(folder_->get(), from, folder.get(), kept.c_str()));
   };
   for (int copy = 2; !take_name(); ++copy) {
     if (errno != EEXIST) fail("name");

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <memory>
+
 #include "base/error.h"
 #include "base/file_descriptor.h"
 #include "base/files.h"
@@ -21,20 +23,23 @@ void check_folder(const Path& folder);
 // destroying it deletes it. Everything throws DiskFull, or Error if the disk fails.
 class IncomingFile {
  public:
-  explicit IncomingFile(const Path& folder);
+  // If it is `beside` another, the two share their open folder.
+  explicit IncomingFile(const Path& folder, const IncomingFile* beside = nullptr);
   IncomingFile(const IncomingFile&) = delete;
   IncomingFile& operator=(const IncomingFile&) = delete;
   ~IncomingFile();
 
   void write(ByteSpan bytes);
   std::uint64_t size() const { return size_; }
-  // Puts it on the disk as `name`, with a number added if that is taken, and returns where it is.
+  // It is whole, and needs its descriptor no longer.
+  void finish();
+  // Then puts it on the disk as `name`, with a number added if that is taken, and returns where it is.
   Path keep(const std::string& name);
 
  private:
   Path path_;
   // The folder may be renamed while the file is in it.
-  FileDescriptor folder_;
+  std::shared_ptr<const FileDescriptor> folder_;
   std::string temporary_;
   FileDescriptor file_;
   std::uint64_t size_ = 0;

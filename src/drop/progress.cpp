@@ -32,9 +32,9 @@ void Progress::Transfer::advance(std::size_t bytes) {
   progress_.done_ += bytes;
 }
 
-std::chrono::steady_clock::duration Progress::Transfer::unwatched_for() const {
+std::uint64_t Progress::Transfer::questions() const {
   const std::lock_guard lock(progress_.mutex_);
-  return std::chrono::steady_clock::now() - watched_;
+  return questions_;
 }
 
 std::string Progress::line() const {
@@ -50,7 +50,7 @@ std::string Progress::ask_after(const std::string& ticket) {
   const std::lock_guard lock(mutex_);
   const auto found = by_ticket_.find(ticket);
   const bool known = found != by_ticket_.end();
-  if (known) found->second->watched_ = std::chrono::steady_clock::now();
+  if (known) ++found->second->questions_;
   return fmt::format(R"({{"done":{},"size":{}}})", known ? found->second->done_ : 0,
                      known ? found->second->size_.value_or(0) : 0);
 }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <chrono>
 #include <cstdint>
 #include <map>
 #include <mutex>
@@ -21,8 +20,8 @@ class Progress {
     Transfer& operator=(const Transfer&) = delete;
     ~Transfer();
     void advance(std::size_t bytes);
-    // Since it began, or was last asked after.
-    std::chrono::steady_clock::duration unwatched_for() const;
+    // How often it has been asked after.
+    std::uint64_t questions() const;
 
    private:
     friend Progress;
@@ -31,7 +30,7 @@ class Progress {
     std::string ticket_;
     std::optional<std::uint64_t> size_;
     std::uint64_t done_ = 0;
-    std::chrono::steady_clock::time_point watched_ = std::chrono::steady_clock::now();
+    std::uint64_t questions_ = 0;
   };
 
   // Such as "2 transfers: 1.2 GB of 4.0 GB (30%)". Empty if there is none.

@@ -6,8 +6,11 @@
 
 **Cause.** The whole request was in the sockets of the door and the client by then, and the browser's hang-up travels behind it.
 
-**Fix.** The page already asks twice a second how much has arrived. A file from such a page is now kept only if it has asked within 2 s, or asks again within 75 s. A full drop refuses those questions, so the script then sends a `HEAD`, which always has a place. Looking for the hang-up alone was rejected, since it is behind every later file, and cannot say which had arrived in time. A beacon on closing was too: a browser that quits need not send it.
+**Fix.** The page already asks twice a second how much has arrived. A file from such a page waits, hidden, while the rest is read. It is kept when the page asks again, or 10 s after the request's end if no hang-up has followed.
+The hang-up alone was rejected, since it cannot say which files had arrived in time. A beacon on closing was too: a browser that quits need not send it.
 
-**Cost.** A file that arrives just as its source loses the line is not kept, and the page says to send it again. With scripts off nothing stops a file, and the page says so.
+**What failed.** At first 75 s with no question cut the upload. Another model tester lost every file of a page that was still open, behind its own "Leave site?" dialog or in a frozen tab. Keeping a file at once if its page had asked within 2 s failed in 3 runs of 12, since a capped host passes on a departed visitor's bytes in one burst.
 
-**Test.** `test_tip_endings.py::test_closing_the_page_stops_a_file_that_is_on_its_way`, which failed without the fix.
+**Cost.** The receipt comes up to half a second later. A file that arrives just as its source loses the line may not be kept, and the page says to send it again. With scripts off nothing stops a file, and the page says so.
+
+**Test.** In `test_tip_endings.py`, `test_closing_the_page_stops_a_file_that_is_on_its_way`, which failed without the fix, and `test_files_from_a_page_that_has_stopped_asking_wait_for_the_requests_end`, which failed with its first form.

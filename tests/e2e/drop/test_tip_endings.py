@@ -91,6 +91,22 @@ def test_a_message_does_not_count_among_its_thousand_files(client, inbox, addres
     assert len(names_in(inbox)) == 1001
 
 
+@pytest.mark.parametrize("hangs_up", [False, True])
+def test_files_from_a_page_that_has_stopped_asking_wait_for_the_requests_end(
+    client, inbox, address, hangs_up
+):
+    body = body_of("a tip", first="1", second="2")
+    files_at = body.index(b'name="file"')
+    with client.connect(address) as stream:
+        stream.sendall(post_head(new_form(client, address) + "/1", len(body)) + body[:files_at])
+        eventually(lambda: names_in(inbox) == ["message.txt"])
+        stream.sendall(body[files_at:])
+        if not hangs_up:
+            assert b"Received" in read_all(stream)
+    kept = ["INCOMPLETE.txt"] if hangs_up else ["first", "message.txt", "second"]
+    eventually(lambda: names_in(inbox) == sorted({*kept, "message.txt"}))
+
+
 @needs_chromium
 def test_closing_the_page_stops_a_file_that_is_on_its_way(lab, network, client, inbox):
     _, address = start(lab, network, inbox, "receive", inbox, "--bandwidth=50kB/s")
