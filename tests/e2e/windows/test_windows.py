@@ -254,7 +254,7 @@ def test_browse_warns_and_leaves_no_profile(wine, lab, network, name, vendor, se
     policy = rf"HKLM\Software\Policies\{vendor}"
     for refused in "ProxyMode", "OnFileAttachedEnterpriseConnector":
         wine.call("reg", "add", policy, "/v", refused, "/d", "system", "/f")
-        said = wine.run(*words, status=None, NOTE=dos(folder / "note"))
+        said = wine.run(*words, status=1, NOTE=dos(folder / "note"))
         wine.call("reg", "delete", policy, "/f")
         assert "has set a policy" in said
     if name == "firefox":
