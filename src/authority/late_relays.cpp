@@ -37,7 +37,8 @@ void LateRelays::hear(const RelayInfo& relay, const wire::Beat& beat, Duration g
   } else if (relay.relay_class != RelayClass::kPinnable && (word || gap > kBeatEvery + kLateBeat)) {
     step = 1;
   }
-  if (step < 0 && !records_.contains(relay.id)) return;
+  // A relay that wakes from a stall can send two beats at once, and the second shows no recovery.
+  if (step < 0 && (gap < kLateBeat || !records_.contains(relay.id))) return;
   Record& record = record_of(relay.id);
   record.score = std::clamp(record.score + step, 0, kFullScore);
   if (step > 0) record.stalled = step == kScoreOfStall;

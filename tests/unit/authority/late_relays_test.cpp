@@ -92,6 +92,17 @@ class LateRelaysTest : public testing::Test {
   bool may_mark_ = true;
 };
 
+TEST_F(LateRelaysTest, ASecondBeatAtTheEndOfEachStallHidesNothing) {
+  wire::Beat stalled;
+  stalled.extensions.set(wire::RunningLate{.stalled = true});
+  for (int stall = 0; stall < 2; ++stall) {
+    clock_.advance(4s);
+    late_.hear(roster_->relays()[0], stalled, 4s);
+    late_.hear(roster_->relays()[0], {}, 0s);
+  }
+  EXPECT_THAT(late_.changes(roster_, true).places, ElementsAre(0));
+}
+
 TEST_F(LateRelaysTest, FourLateBeatsOrTwoStallsMarkARelay) {
   run(3, {1}, Beat::kDelayed);
   EXPECT_THAT(marks(), IsEmpty());
