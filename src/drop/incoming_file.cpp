@@ -117,7 +117,8 @@ std::string safe_name(std::string_view given) {
 
 IncomingFile::IncomingFile(const Path& folder, const IncomingFile* beside)
     : path_(folder),
-      folder_(beside != nullptr ? beside->folder_ : std::make_shared<FileDescriptor>(open_folder(folder))),
+      folder_(beside != nullptr ? beside->folder_
+                                : std::make_shared<FileDescriptor>(open_folder(folder))),
       temporary_(".incomplete-" + to_hex(ByteSpan(Secret::generate().bytes).first(8))) {
   check_room(*folder_, 0, kSpareFiles);
   file_ = FileDescriptor(

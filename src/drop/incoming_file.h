@@ -33,7 +33,8 @@ class IncomingFile {
   std::uint64_t size() const { return size_; }
   // It is whole, and needs its descriptor no longer.
   void finish();
-  // Then puts it on the disk as `name`, with a number added if that is taken, and returns where it is.
+  // Then puts it on the disk as `name`, with a number added if that is taken, and returns where it
+  // is.
   Path keep(const std::string& name);
 
  private:

@@ -8,6 +8,6 @@
 
 **Fix.** A beat that comes within 100 ms of the last lowers no score. The test of marked pins then passed on 24 seeds of 24, unchanged.
 
-**Still open.** On 4 seeds of 24 a client sends one or two introductions to a point in the first seconds after its mark has settled. That is untraced. `NoVisitCrossesAMarkedPointInAnyRole` now waits 7 s more, and its old timing is the expected failure `APointCanGetAnIntroductionJustAfterItsMarkHasSettled`.
+**Still open.** On 4 seeds of 24 a client sends one or two introductions to a point in the first seconds after its mark has settled. That is untraced. `NoVisitCrossesAMarkedPointInAnyRole` now waits 7 s more, and its old timing is the expected failure `APointCanGetAnIntroductionJustAfterItsMarkHasSettled`. With the wait, 1 seed of 24 still fails, also untraced.
 
 **Test.** `LateRelaysTest.ASecondBeatAtTheEndOfEachStallHidesNothing`.
