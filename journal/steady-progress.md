@@ -24,6 +24,21 @@ Since less is read than leaves, it empties again, to about a second's reading.
 `legacy_test.cpp` holds a session to 0.4.1's cells. Its application's reads stopped short where its noise wrapped, which no socket does, and a buffer moves those places.
 It now reads as a socket does. 0.4.1's libraries give the four old digests with the old reads, and with the new reads the four that ours give, with or without reading ahead.
 
+### With two circuits
+
+With 0.4.1's window, `SlowTransferBeforeSteady` showed two minutes of about 430 kB each as the long flight ended, and on one seed in ten a minute of 86 kB.
+The pace followed the count of records that had arrived in order. But once fewer than 4,096 are in flight the client adds a second circuit, which repeats the newest of them first.
+On a shared line that count then moves at half the rate, jumps when the two meet, which the limit of 24 KiB a second throws away, and is slow again while the first circuit delivers its own copies. The first guess, a full buffer, was wrong.
+
+| What sets the pace | Least kB read in a minute of that download | Result |
+|---|---|---|
+| Records in order | 86, on 10 seeds | Two seeds failed |
+| Records that arrive by either circuit, at 7/8 | 802, on 5 seeds | Repeats are read for too, and on one seed the buffer emptied too slowly |
+| **The same, at 3/4 while there are two circuits** | 704, on 80 seeds | Kept. The other four `SlowTransfer` cases ran on 30 seeds, and none failed |
+
+So a writer that waits for two circuits is read a seventh more slowly until its buffer is empty. The wire is as it was. This was measured only in simulation.
+`TwoCircuits.AWriterIsReadWhileRecordsArriveOutOfOrder` shows it whatever the seed.
+
 ## Waking the writer
 
 Linux wakes a blocked writer when a third of its buffer is free. It sizes that buffer at two or three times the congestion window, which starts at ten segments and grows until the reader's window stops it.

@@ -228,7 +228,9 @@ bool Line::acknowledge(std::uint32_t received) {
   if (slow_start_) *slow_start_ += freed;
   if (legacy_) legacy_->acknowledged(now, freed, round_trip_.least());
   Leg& leg = *legs_.first();
-  if (legs_.pair() == nullptr) leg.window.acknowledged(now, leg.sent - outbox_.in_flight());
+  if (legs_.pair() != nullptr) return true;
+  crossed_ += freed;
+  leg.window.acknowledged(now, leg.sent - outbox_.in_flight());
   return true;
 }
 
@@ -239,6 +241,7 @@ bool Line::acknowledge_stripe(Leg& leg, std::uint32_t count) {
   const Time now = scheduler_.now();
   const std::size_t in_flight = stripe.in_flight();
   if (!stripe.arrived(count, now)) return false;
+  crossed_ += in_flight - stripe.in_flight();
   own->window.acknowledged(now, count);
   if (legacy) legacy->acknowledged(now, in_flight - stripe.in_flight(), round_trip_.least());
   return true;

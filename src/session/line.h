@@ -95,6 +95,10 @@ class Line {
   std::uint32_t queued() const {
     return acknowledged() + static_cast<std::uint32_t>(outbox_.size());
   }
+  // How many of its records have crossed, in any order, modulo 2^32. One that went by both of two
+  // circuits counts twice.
+  std::uint32_t crossed() const { return crossed_; }
+  bool has_two_circuits() const { return legs_.pair() != nullptr; }
   // Whether an authentic payload has come since the last call.
   bool take_heard() { return std::exchange(heard_, false); }
   // Whether a transfer stands in a queue on the path, and leaves it slowly.
@@ -154,6 +158,7 @@ class Line {
   std::uint32_t received_ = 0;
   // Records that have arrived at either end.
   std::uint32_t moved_ = 0;
+  std::uint32_t crossed_ = 0;
   // Everything that is queued, and the acknowledgement, should leave now.
   bool due_ = false;
   bool heard_ = false;

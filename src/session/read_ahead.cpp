@@ -19,9 +19,12 @@ std::size_t ReadAheadPace::end_round(Time now, std::uint32_t arrived) {
   return arrived - std::exchange(arrived_, arrived);
 }
 
-std::size_t ReadAheadPace::share(std::size_t records, std::size_t waiting) {
-  // Less than has left, so that the buffers empty again.
-  const std::size_t bytes = records * (wire::kRecordSize - wire::kDataHeaderSize) * 7 / 8;
+std::size_t ReadAheadPace::bytes_for(std::size_t records, bool by_two_circuits) {
+  const std::size_t eighths = by_two_circuits ? 6 : 7;
+  return records * (wire::kRecordSize - wire::kDataHeaderSize) * eighths / 8;
+}
+
+std::size_t ReadAheadPace::share(std::size_t bytes, std::size_t waiting) {
   return std::min(bytes / waiting, kMostInRound);
 }
 

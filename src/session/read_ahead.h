@@ -17,8 +17,11 @@ class ReadAheadPace {
   // How many records arrived in the round that this ends, or 0 if that goes on. `arrived` counts
   // all of the session's, modulo 2^32.
   std::size_t end_round(Time now, std::uint32_t arrived);
-  // The bytes that each of the streams which wait is to read for them.
-  static std::size_t share(std::size_t records, std::size_t waiting);
+  // The bytes to read for them: less than has left, so that the buffers empty again. Some of what
+  // two circuits carry is repeats, which leave no buffer.
+  static std::size_t bytes_for(std::size_t records, bool by_two_circuits);
+  // The part of those that each of the streams which wait is to read.
+  static std::size_t share(std::size_t bytes, std::size_t waiting);
 
  private:
   Time round_began_;

@@ -296,14 +296,15 @@ void Session::collect() {
 }
 
 void Session::read_ahead() {
-  const std::size_t arrived = read_ahead_.end_round(scheduler_.now(), line_.acknowledged());
+  const std::size_t arrived = read_ahead_.end_round(scheduler_.now(), line_.crossed());
   if (arrived == 0) return;
   std::vector<Stream*> waiting;
   for (auto& [id, stream] : streams_) {
     if (stream.waits_for_path()) waiting.push_back(&stream);
   }
+  const std::size_t bytes = ReadAheadPace::bytes_for(arrived, line_.has_two_circuits());
   for (Stream* stream : waiting)
-    stream->read_ahead(budget_, ReadAheadPace::share(arrived, waiting.size()));
+    stream->read_ahead(budget_, ReadAheadPace::share(bytes, waiting.size()));
 }
 
 void Session::note_conversation(wire::StreamId id, bool is_one) {

@@ -64,5 +64,24 @@ TEST_F(SlowLine, NothingIsReadAheadWhileNothingArrives) {
   EXPECT_EQ(talk.backend.taken, before);
 }
 
+// The second circuit repeats the newest records first, so the count of those in order hardly moves.
+TEST(TwoCircuits, AWriterIsReadWhileRecordsArriveOutOfOrder) {
+  World world{{.cell_time = 50ms}, 1, 16 * kMiB};
+  world.client->act_as_legacy();
+  world.host->act_as_legacy();
+  Talk& talk = world.open();
+  talk.backend.write(kEndless);
+  world.clock.advance(5s);
+  world.add_circuit({.cell_time = 50ms});
+  world.clock.advance(1s);
+  world.circuit->freeze(1);
+  world.clock.advance(5s);
+  const std::size_t before = talk.backend.taken;
+  world.clock.advance(20s);
+  ASSERT_LT(talk.visitor.received, 150'000U);
+  EXPECT_GT(talk.backend.taken - before, 200'000U);
+  EXPECT_THAT(world.faults, testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace lh::sim
