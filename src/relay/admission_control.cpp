@@ -37,7 +37,7 @@ constexpr double kGain = 0.02;
 // The first share is this power of the relief, so a slight overload gets only a slight cut.
 constexpr double kFirstGain = 0.8;
 constexpr double kLeastFirstShare = 0.4;
-constexpr double kLeastShare = 0.1;
+constexpr double kLeastShare = 0.02;
 // For each sample within the target, times the share's root, which draws all guards to one share.
 constexpr double kGrowth = 0.012;
 // After so many of those in a row, growth quickens by a third with each.
@@ -46,14 +46,14 @@ constexpr int kLongCalm = 6;
 // all win goes on for this many calm samples, while the visits that had lost come back.
 constexpr int kLastingCalm = 50;
 
-// The lottery binds only those who obey it. So while it goes on, the price rises from about 6 ms
-// of one core for a pass, by this much for each sample. It passes 0.1 s only if the lottery is at
-// its limit, and the network still full.
+// The lottery binds only those who obey it, so a price backs it, of about 6 ms of one core for a
+// pass. That rises, by this much for each sample, only while the lottery is at its limit and the
+// network still full. Any sooner, and slow processors would lose visits that had won.
 constexpr double kFirstEffort = 6;
-constexpr double kUsualEffort = 10;
 constexpr double kMostEffort = wire::kMostPassEffort;
-constexpr double kEffortStep = 0.02;
-constexpr double kQuickEffortStep = 0.15;
+constexpr double kEffortStep = 0.15;
+// A surge's queues drain sooner than this, once hardly anybody wins.
+constexpr Duration kDrainsWithin = 8s;
 // Those who will not pay would fill the network again at once, so the price falls slowly.
 constexpr Duration kPriceHalves = 5s;
 
@@ -179,26 +179,27 @@ double AdmissionControl::effort_now() const {
 
 void AdmissionControl::adjust() {
   const double steps = poll_gap() == kPollGap ? 1 : kSlowSampleWeight;
-  if (const double cut = relief(); cut < 1) {
+  const Time now = scheduler_.now();
+  const double cut = relief();
+  if (cut == 1 || share_ * cut > kLeastShare) above_least_at_ = now;
+  if (cut < 1) {
     calm_in_a_row_ = 0;
     share_ = std::max(share_ * std::pow(cut, kGain * steps), kLeastShare);
-    if (share_ == kLeastShare) {
-      effort_ = std::min(effort_ + kQuickEffortStep * steps, kMostEffort);
-    } else if (effort_ < kUsualEffort) {
-      effort_ += kEffortStep * steps;
-    }
+    if (share_ == kLeastShare || now >= above_least_at_ + kDrainsWithin)
+      effort_ = std::min(effort_ + kEffortStep * steps, kMostEffort);
     return;
   }
   const double haste = 1 + std::max(++calm_in_a_row_ - kLongCalm, 0) / 3.0;
   share_ = std::min(share_ + kGrowth * steps * haste * std::sqrt(share_), 1.0);
   if (share_ < 1 || calm_in_a_row_ < kLastingCalm) return;
-  if (evidence_ > 0 && scheduler_.now() < confirmed_until_) return;
+  if (evidence_ > 0 && now < confirmed_until_) return;
   rationing_ = false;
-  ended_at_ = scheduler_.now();
+  ended_at_ = now;
 }
 
 wire::Terms AdmissionControl::terms() const {
-  const double share = rationing_ ? std::min(share_ * relief(), 1 - 1.0 / wire::kLucks) : 1;
+  const double share =
+      rationing_ ? std::clamp(share_ * relief(), kLeastShare, 1 - 1.0 / wire::kLucks) : 1;
   const auto effort = static_cast<puzzle::Effort>(effort_now());
   return {effort, effort > 0 ? salt_ : wire::PassSalt{},
           static_cast<wire::Luck>(std::lround((1 - share) * (wire::kLucks - 1)))};

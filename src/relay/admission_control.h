@@ -57,6 +57,8 @@ class AdmissionControl {
   bool rationing_ = false;
   // Of visits, while there is no queue to drain.
   double share_ = 1;
+  // When the share that is stated, which a queue cuts further, was last above its least.
+  Time above_least_at_{};
   // The price, or that at which the last rationing ended, and when.
   double effort_ = 0;
   Time ended_at_{};

@@ -88,6 +88,42 @@ TEST_F(AdmissionControlTest, ThePriceRisesWhereTheLotteryDoesNotHelp) {
   EXPECT_LT(control_.terms().least_luck, 255);
 }
 
+TEST_F(AdmissionControlTest, ASurgeThatTheLotteryHoldsNeverRaisesThePrice) {
+  for (const int times_capacity : {2, 8, 20}) {
+    answer_ = [=, this] {
+      const int winners = wire::kLucks - control_.terms().least_luck;
+      return Sample{.queue = winners * times_capacity > wire::kLucks ? 150ms : 50ms};
+    };
+    ASSERT_GT(priced_share(5min), 0.9);
+    EXPECT_EQ(control_.terms().effort, 6) << times_capacity;
+  }
+}
+
+TEST_F(AdmissionControlTest, NorDoLongQueuesThatSoonDrain) {
+  every_middle_says(300ms);
+  priced_share(20s);
+  for (int round = 0; round < 5; ++round) {
+    every_middle_says(1s);
+    priced_share(4s);
+    every_middle_says(50ms);
+    priced_share(6s);
+  }
+  EXPECT_EQ(control_.terms().effort, 6);
+}
+
+// A known issue: the promise is expected to fail.
+TEST_F(AdmissionControlTest, AFloodThatLeavesALittleRoomCanKeepTheFirstPrice) {
+  answer_ = [this] {
+    const wire::Terms terms = control_.terms();
+    const double flood = terms.effort < 9 ? 0.95 : 0;
+    const double visits = 0.5 * (wire::kLucks - terms.least_luck) / wire::kLucks;
+    return Sample{.queue = flood + visits > 1 ? 150ms : 50ms};
+  };
+  ASSERT_GT(priced_share(10min), 0.5);
+  const bool most_admitted = control_.terms().least_luck < wire::kLucks / 2;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(most_admitted), "most_admitted");
+}
+
 // A known issue: the promise is expected to fail.
 TEST_F(AdmissionControlTest, ADelayThatVisitsDoNotCauseCanTurnMostAway) {
   every_middle_says(500ms);
