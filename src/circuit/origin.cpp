@@ -168,7 +168,7 @@ void Origin::add_pool(Colour colour, std::size_t least) {
   StemPool::Source source{.build = [this, colour] { return build(colour); },
                           .is_sound = std::bind_front(&Origin::is_sound, this, colour),
                           .is_offline = [this, colour] { return is_offline(colour); },
-                          .is_held = [this, colour] { return holds_stock(colour); },
+                          .room = [this, colour] { return room_for_stock(colour); },
                           .spread = [this] { return spread(); }};
   stems_.emplace_back(of_colour(contexts_, colour), random_, least, std::move(source))
       .on_works_changed = [this, colour] {
@@ -208,9 +208,11 @@ Duration Origin::spread() const {
 }
 
 // A host's stock is for visits that have been admitted.
-bool Origin::holds_stock(Colour colour) const {
+StemPool::Room Origin::room_for_stock(Colour colour) const {
+  using Room = StemPool::Room;
   const auto trunk = options_.kind == Kind::kClient ? trunk_in_use(colour) : nullptr;
-  return trunk && (trunk->holds_forks() || trunk->rations());
+  if (trunk && trunk->holds_forks()) return Room::kUnknown;
+  return trunk && trunk->rations() ? Room::kRationed : Room::kAmple;
 }
 
 std::shared_ptr<Trunk> Origin::trunk_in_use(Colour colour) const {

@@ -204,7 +204,7 @@ class Origin {
   void follow_terms(Colour colour);
   Duration spread() const;
   Workers& pass_solvers(Colour colour);
-  bool holds_stock(Colour colour) const;
+  StemPool::Room room_for_stock(Colour colour) const;
   std::shared_ptr<Trunk> trunk_in_use(Colour colour) const;
   Stem build(Colour colour, const NodeId& unwanted_vanguard = {});
   void note_need(Colour colour);

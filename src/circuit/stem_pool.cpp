@@ -33,6 +33,9 @@ constexpr Duration kShortRest = 200ms;
 constexpr Duration kLongRest = 4s;
 constexpr Duration kLongestRest = 30s;
 constexpr Duration kShortFor = 5s;
+// An overload leaves most clients with no stem. If each then built two at its next visit, that
+// would fill the network again.
+constexpr std::uint64_t kVisitsForRebuild = 4;
 
 }  // namespace
 
@@ -63,6 +66,7 @@ Stem StemPool::take_from_stock(const NodeId& unwanted_end, const NodeId& unwante
                  std::clamp<Duration>(context_.pace.usual(kStemRoundTrips), 50ms, 500ms));
   steady_demand_.count(context_.loop.now());
   context_.hedger.earn();
+  if (forgone_) forgone_ = random_.below(kVisitsForRebuild) != 0;
   if (ready_.size() <= 1 || is_short() || rest_.running()) {
     hurry();
   } else if (!pause_.running() && ready_.size() + building_.size() <= needed()) {
@@ -176,7 +180,7 @@ bool StemPool::sparing() const {
 // Enough for the peak rate while replacements are built, and half as many again.
 std::size_t StemPool::needed() const {
   if (sparing()) {
-    const bool congested = frugal() || is_short();
+    const bool congested = forgone_ || frugal() || is_short();
     return empty_.running() || (works_ && congested) ? 0 : 1;
   }
   if (empty_.running() && idle()) return 0;
@@ -199,7 +203,10 @@ void StemPool::refill() {
   context_.loop.defer(lifetime_.guard([this] {
     refill_due_ = false;
     if (source_.is_offline()) return set_works(false);
-    held_ = works_ && source_.is_held();
+    const Room room = works_ ? source_.room() : Room::kAmple;
+    if (room == Room::kRationed && sparing() && ready_.empty() && building_.empty())
+      forgone_ = true;
+    held_ = room != Room::kAmple;
     if (held_) return;
     const std::size_t wanted = needed() + std::exchange(stock_, 0);
     // While builds fail, one turn's worth: the short pause between turns would stand in for the
@@ -238,6 +245,7 @@ void StemPool::move(List::iterator entry, List& to) {
 
 void StemPool::finished(List::iterator entry) {
   failures_ = refusals_ = 0;
+  forgone_ = false;
   // In order of starting. The order of finishing tells how far each middle is from the vanguard.
   const auto older = std::ranges::find_if(
       ready_, [&](const Entry& other) { return other.number < entry->number; });
@@ -286,14 +294,13 @@ void StemPool::refused(List::iterator entry, std::size_t position) {
 
 Duration StemPool::draw_rest() {
   if (in_demand()) return random_.between(short_rest() / 2, short_rest());
+  const int refusals = refusals_++;
+  // Until the pool has worked, its node is not ready, and somebody may be waiting for that.
+  if (!works_) return random_.between(kLongRest / 2, 2 * kLongRest);
   // Idle clients are so many that their tries alone would keep a congested network full.
-  if (idle() && source_.spread() > 0s && context_.pace.lag() > 0s) {
-    const Duration rest =
-        doubled(works_ ? kLongestLeisure : 2 * kLongRest, refusals_++, kLongestLeisure);
-    return random_.between(rest / 8, rest);
-  }
-  const Duration rest = doubled(kLongRest, refusals_++,
-                                std::max(source_.spread(), works_ ? kLongestRest : kLongRest));
+  if (idle() && source_.spread() > 0s && context_.pace.lag() > 0s)
+    return random_.between(kLongestLeisure / 8, kLongestLeisure);
+  const Duration rest = doubled(kLongRest, refusals, std::max(source_.spread(), kLongestRest));
   return random_.between(rest / 2, rest);
 }
 

@@ -15,6 +15,9 @@ struct Stem {
 // Unused stems of one colour, as many as recent demand calls for.
 class StemPool {
  public:
+  // What the guard has said of the network. It is unknown while a visit is ahead of its terms.
+  enum class Room : std::uint8_t { kUnknown, kRationed, kAmple };
+
   struct Source {
     // Starts a circuit, or gives none if no path can be picked.
     std::function<Stem()> build;
@@ -23,9 +26,8 @@ class StemPool {
     // Whether no guard answers. The pool then builds nothing ahead of need, until its next
     // `review`.
     std::function<bool()> is_offline = [] { return false; };
-    // Whether the network may have no room for a stock. Once it has worked, the pool then builds
-    // nothing ahead of need, until `resume`.
-    std::function<bool()> is_held = [] { return false; };
+    // Once it has worked, the pool builds ahead of need only if this is ample. See `resume`.
+    std::function<Room()> room = [] { return Room::kAmple; };
     // An idle pool that has lost every circuit builds the first within this time. It is 0 for a
     // host.
     std::function<Duration()> spread = [] { return 0s; };
@@ -106,6 +108,8 @@ class StemPool {
   int refusals_ = 0;
   bool was_full_ = false;
   bool held_ = false;
+  // A sparing pool was left with no stem while its guard rationed, and has yet to rebuild it.
+  bool forgone_ = false;
   Time last_needed_ = Time::min();
   Time short_until_;
   bool works_ = false;
