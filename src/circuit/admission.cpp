@@ -46,12 +46,16 @@ void VisitAdmission::review() {
   const Time now = origin_.loop().now();
   const auto trunk = origin_.guard_trunk(colour_);
   const bool known = trunk && trunk->is_just_told();
-  const bool waits = trunk && trunk->rations();
+  const bool waits = trunk && !trunk->lets_visit_begin();
   if (known && luck_ >= trunk->terms().least_luck) {
     poll_.stop();
     // Or it would use a stem, and then stall.
     if (begin_ && trunk->terms().effort > 0) {
-      return trunk->purse().await(lifetime_, [this] { std::exchange(begin_, nullptr)(); });
+      paying_ = trunk;
+      return trunk->purse().await(lifetime_, [this] {
+        const auto paid = std::move(paying_);
+        std::exchange(begin_, nullptr)();
+      });
     }
   } else if (known && !begin_) {
     poll_.stop();
@@ -74,7 +78,7 @@ void VisitAdmission::ask(const std::shared_ptr<Trunk>& trunk) {
   const bool lately = origin_.loop().now() < trunk->told_at() + kLeastPause + kMostPause;
   if (lately && wire::kLucks - luck_ > kMostEasing * (wire::kLucks - least)) return pause(least);
   asked_ = trunk;
-  trunk->ask_for_terms(trunk->rations() ? std::nullopt : std::optional(luck_),
+  trunk->ask_for_terms(trunk->lets_visit_begin() ? std::optional(luck_) : std::nullopt,
                        lifetime_.guard([this, raw = trunk.get()] {
                          asked_.reset();
                          pause(raw->terms().least_luck);

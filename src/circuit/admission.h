@@ -28,6 +28,8 @@ class VisitAdmission {
   Task begin_;
   // Whose answer is awaited.
   std::weak_ptr<Trunk> asked_;
+  // Whose pass is awaited. A trunk that retires is freed unless somebody holds it.
+  std::shared_ptr<Trunk> paying_;
   Time next_question_ = Time::min();
   Timer poll_;
   Lifetime lifetime_;

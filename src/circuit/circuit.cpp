@@ -21,6 +21,8 @@ constexpr std::size_t kFewPayloads = 8;
 constexpr Duration kStale = 1s;
 
 constexpr int kMostRefusals = 5;
+// From a circuit's start. Its pauses grow with the guard's lag, and could come to 42 s.
+constexpr Duration kLastRetry = 8s;
 constexpr Duration kPauseAfterRefusal = 100ms;
 constexpr Duration kGuardWatch = 250ms;
 // A late first hop strains for this many times as long as it was late.
@@ -211,11 +213,15 @@ void Circuit::refused() {
   } else {
     const Duration most =
         doubled(kPauseAfterRefusal, refusals_ - 1, 1s) + context_.pace.extra_pause();
+    const Time now = context_.loop.now();
     const Duration pause = context_.random.between(most / 2, most);
-    if (position == 0) context_.strain.put_off(path_[0], context_.loop.now(), pause);
+    if (position == 0) context_.strain.put_off(path_[0], now, pause);
+    // It does not close sooner, since its owner would start another with no pause.
+    const Time deadline = std::max(started_at_ + kLastRetry, now);
     // The refuser may have passed the fork on all the same. A hop beyond its neighbour would then
     // know the handshake or the cookie again, and so whose circuit this is.
-    timer_.start(pause, [this, position] {
+    timer_.start_at(std::min(now + pause, deadline), [this, position, deadline] {
+      if (context_.loop.now() >= deadline) return close();
       if (path_.size() - steps_.size() <= position + 1) return ask();
       std::holds_alternative<wire::Await>(steps_.front().role) ? close() : start_step();
     });

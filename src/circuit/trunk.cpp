@@ -23,6 +23,9 @@ constexpr Duration kRationingRemembered = 2min;
 // TCP sends a burst in slow start, and an echo waits behind it.
 constexpr int kRoundTripsBehindBurst = 3;
 constexpr Duration kLineIsOut = 5s;
+// By the hop's own word, for how long forks have waited there. And how long such a word is good.
+constexpr Duration kLongHold = 1s;
+constexpr Duration kShortFor = 5s;
 
 }  // namespace
 
@@ -95,6 +98,7 @@ void Trunk::time_burst(int echoes, std::function<void(Duration)> then) {
 
 void Trunk::note_refusal() {
   if (!ready() || !is_entrance()) return;
+  short_until_ = context_.loop.now() + kShortFor + context_.pace.extra_pause();
   purse_->empty();
   if (echoes_.empty()) send_echo(context_.loop.now(), {});
 }
@@ -104,7 +108,10 @@ bool Trunk::rations() const {
          context_.loop.now() < told_at_ + kRationingRemembered;
 }
 
+bool Trunk::lets_visit_begin() const { return !rations() && echoes_.size() < kMostEchoes; }
+
 bool Trunk::holds_back() const {
+  if (context_.loop.now() < short_until_) return true;
   return rations() && (terms_.least_luck > 0 || purse_.value().is_solving());
 }
 
@@ -138,6 +145,8 @@ void Trunk::hear_echo(ByteSpan message) {
   const auto [begun, sent, timed, burst] = std::move(echoes_.front());
   echoes_.pop_front();
   if (is_entrance()) terms_ = echo->terms;
+  if (is_entrance() && echo->queue >= kLongHold)
+    short_until_ = std::max(short_until_, context_.loop.now() + kShortFor);
   if (burst == 0) learn_from(*echo, begun, sent);
   if (!echoes_.empty() && echoes_.front().burst == 0 && path().size() == 1) circuit_->watch_guard();
   told_at_ = context_.loop.now();

@@ -65,7 +65,10 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
   bool is_just_told() const { return context_.loop.now() < told_at_ + kEchoServes; }
   // Whether its hop has lately named a price, which any lottery has too.
   bool rations() const;
-  // Whether it is turning visits away, or work waits for a pass.
+  // Whether a visit may begin ahead of its terms: none is expected, and its question can leave.
+  bool lets_visit_begin() const;
+  // Whether it is turning visits away, has lately refused or held up a fork, or work waits for a
+  // pass.
   bool holds_back() const;
   // Whether a visit has begun whose terms have yet to come.
   bool holds_forks() const { return holds_forks_; }
@@ -89,6 +92,7 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
   std::vector<Waiter> waiting_;
   wire::Terms terms_;
   Time told_at_ = Time::min();
+  Time short_until_ = Time::min();
   std::vector<Task> askers_;
   bool holds_forks_ = false;
   struct SentEcho {

@@ -9,17 +9,20 @@ namespace {
 
 class RefusalTest : public SwitchboardTest {
  protected:
-  // The relay refuses so many circuits, and then lets its switchboard answer them.
-  void refuse(int relay, int times) {
+  // The relay refuses so many circuits, each that late, and then lets its switchboard answer them.
+  void refuse(int relay, int times, Duration late = 0s) {
     Node& node = *nodes_[relay];
     node.links.serve(
-        Topic::kCircuit, [this, &node, times](std::unique_ptr<Channel> channel) mutable {
+        Topic::kCircuit, [this, &node, times, late](std::unique_ptr<Channel> channel) mutable {
           if (times-- <= 0) return node.board.receive(std::move(channel));
           Conversation& talk = refusing_.emplace_back(std::move(channel), kMostHopMessage);
-          talk.on_message = [this, &talk](ByteSpan opening) {
+          talk.on_message = [this, &talk, late](ByteSpan opening) {
             refused_.push_back(copy_of(opening));
-            talk.send({});
-            talk.take_channel();
+            const auto answer = [&talk] {
+              talk.send({});
+              talk.take_channel();
+            };
+            late > 0s ? delays_.emplace_back(loop_).start(late, answer) : answer();
           };
         });
   }
@@ -34,6 +37,7 @@ class RefusalTest : public SwitchboardTest {
   bool strained() const { return context_.strain.behind(nodes_[0]->peer.id, loop_.now()); }
 
   std::list<Conversation> refusing_;
+  std::list<Timer> delays_;
   std::vector<Bytes> refused_;
   int builds_ = 0;
 };
@@ -116,6 +120,28 @@ TEST_F(RefusalTest, ACircuitThatIsAlwaysRefusedGivesUp) {
   EXPECT_FALSE(answers(Watched(build({0, 1, 2}, wire::Forward{}))));
   EXPECT_EQ(refused_.size(), 6);
   EXPECT_GT(loop_.now() - began, 1s);
+}
+
+// Each pause is then at least 4 s.
+TEST_F(RefusalTest, ACircuitThatALateGuardRefusesIsNotKeptPastItsDeadline) {
+  ASSERT_TRUE(answers(Watched(build({0, 1, 2}, wire::Forward{}))));
+  refuse(0, 1000, 700ms);
+  EXPECT_FALSE(answers(Watched(build({0, 1, 2}, wire::Forward{}))));
+  EXPECT_LE(refused_.size(), 2);
+}
+
+TEST_F(RefusalTest, OnlyAGuardsOwnRefusalShowsThatItHoldsWorkBack) {
+  context_.yields = true;
+  ASSERT_TRUE(answers(Watched(build({0, 1, 2}, wire::Forward{}))));
+  const auto guard = trunks(std::array{0}).front();
+  for (const int relay : {2, 1, 0}) {
+    refuse(relay, 1);
+    Watched stem(build({0, 1, 2}, wire::Forward{}));
+    std::optional<bool> holds_back;
+    stem.circuit->on_refused = [&](std::size_t /*position*/) { holds_back = guard->holds_back(); };
+    answers(stem);
+    EXPECT_EQ(holds_back, relay == 0) << relay;
+  }
 }
 
 TEST_F(RefusalTest, ALaterHopCannotSignalByHowOftenItRefuses) {

@@ -1,0 +1,86 @@
+// One visit's wait for its guard's terms.
+#include <gtest/gtest.h>
+
+#include "circuit/admission.h"
+#include "small_network.h"
+
+namespace lh::sim {
+namespace {
+
+// It is offered about four times its capacity.
+constexpr std::string_view kFullNetwork = R"(
+duration_s = 200
+warm_up_s = 40
+lead_in_s = 0
+machines = [{name = "authority", authorities = 1},
+            {name = "relays", count = 4, relays = 24, cores = 1, speed = 0.03},
+            {name = "users", count = 2, hosts = 2, services = 4, clients = 100},
+            {name = "watched", speed = 0.1}]
+traffic = [{kind = "visits", rate = 70, sizes = [100], weights = [1], at_s = 5}]
+)";
+
+class Applicant {
+ public:
+  explicit Applicant(Member& client) : client_(client) {}
+  ~Applicant() {
+    const Acting acting(client_.node);
+    admission_.reset();
+  }
+  // Inside the client.
+  Origin& origin() { return inside<Client>(client_).origin(); }
+  std::shared_ptr<Trunk> trunk() { return origin().guard_trunk(Colour::kAmber); }
+  void apply() {
+    begun = false;
+    admission_.emplace(origin(), Colour::kAmber).await([this] { begun = true; });
+  }
+
+  bool begun = false;
+
+ private:
+  Member& client_;
+  std::optional<VisitAdmission> admission_;
+};
+
+TEST(VisitAdmission, AVisitWhoseQuestionCannotLeaveDoesNotBeginAheadOfItsTerms) {
+  SmallNetwork network(1);
+  ASSERT_EQ(network.visit(1), 1);
+  Applicant applicant(network.client);
+  for (const int echoes_owed : {0, 16}) {
+    network.client.process->defer([&] {
+      for (int sent = 0; sent < echoes_owed; ++sent) applicant.trunk()->time_queue([](Duration) {});
+      applicant.apply();
+      EXPECT_EQ(applicant.begun, echoes_owed == 0);
+    });
+    network.run_for(3s);
+    EXPECT_TRUE(applicant.begun);
+  }
+}
+
+TEST(VisitAdmission, AVisitBeginsThoughTheTrunkThatItIsPayingOnRetires) {
+  Cast cast(Scenario::parse(kFullNetwork, "network"), 1);
+  const Director director(cast, false);
+  const auto run_for = [&](Duration span) { cast.fabric.run_until(cast.fabric.now() + span); };
+  cast.fabric.run_until(cast.zero - 5s);
+  Member& client = cast.add(*cast.machines[3][0], 3, Role::kClient);
+  launch<Client>(client, {.origin = {.network = cast.network, .state = kState}});
+  run_for(20s);
+  Applicant applicant(client);
+  bool retired = false;
+  client.process->defer([&] { applicant.apply(); });
+  while (!retired && cast.fabric.now() < cast.zero + 180s) {
+    client.process->defer([&] {
+      if (retired) return;
+      if (applicant.begun) return applicant.apply();
+      const auto trunk = applicant.trunk();
+      retired = trunk && trunk->ready() && trunk->purse().is_solving();
+      if (retired) trunk->on_retired();
+    });
+    run_for(2ms);
+  }
+  ASSERT_TRUE(retired);
+  run_for(10s);
+  EXPECT_TRUE(applicant.begun);
+}
+
+}  // namespace
+}  // namespace lh::sim
