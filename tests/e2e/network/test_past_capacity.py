@@ -303,6 +303,15 @@ def test_a_network_serves_its_capacity_in_a_surge_and_then_recovers(tmp_path):
     assert report["goals"] and all(goal["met"] for goal in report["goals"]), report["goals"]
 
 
+@known_issue
+def test_relays_that_are_short_of_cpu_keep_serving_and_keep_streams_in_a_surge(tmp_path):
+    report = simulate(tmp_path, (ROOT / "scenarios/stays-overloaded-small.toml").read_text())
+    checks = report["promises"]
+    assert report["groups"]["all"]["served"] > 1000 and checks["streams"]["broken"] == 0, checks
+    with promised():
+        assert report["passed"], (report["goals"], checks["errors"])
+
+
 @pytest.fixture(scope="module")
 def report_of_churn(tmp_path_factory):
     """The relays and visits of the rig's `churn`, whose relay also freezes 2.6 s before a slice."""
