@@ -56,6 +56,8 @@ and what went wrong. Today's figures are under `docs/`.
 | [late-marks](late-marks.md) | The authorities' mark on a relay that keeps being late, and when a guard can safely have one |
 | [pin-health](pin-health.md) | One judge of each guard and vanguard, and leaving a late one without a leak |
 | [slow-relays-0.5.0](slow-relays-0.5.0.md) | Each goal for slow and silent relays against its figure, and a client's cost at each roster entry |
+| [lasting-overload](lasting-overload.md) | Why an overload lasts, the cures with their numbers, and what is left |
+| [starved-guards](starved-guards.md) | Why nodes stay with starved guards, the rejected use of both, and the cure that is not yet in |
 
 ## The roster and the directory
 
@@ -190,3 +192,4 @@ and what went wrong. Today's figures are under `docs/`.
 | [audit-0.5.0](audit-0.5.0.md) | What became of each loss and wrong answer of 0.4.1, and the lines that their cures took |
 | [outcomes-of-0.4.1](outcomes-of-0.4.1.md) | What became of each fault that 0.4.0 admitted |
 | [cost-of-0.5.1](cost-of-0.5.1.md) | What the fixes since 0.5.0 cost a visit, through each interface |
+| [testers-0.5.1](testers-0.5.1.md) | What model testers found in 0.5.0 and in its fixes, and their reading of the changed tests |

@@ -30,8 +30,11 @@ class Tolled {
   }
   Effort working_on() {
     scene.slice_time = 1h;
+    for (int step = 0; step < 1000 && publisher.status().toll == 0; ++step) scene.run(1ms);
+    const Effort first = publisher.status().toll;
     scene.run(1s);
-    return publisher.status().toll;
+    EXPECT_EQ(publisher.status().toll, first);
+    return first;
   }
 
   // More services, on the same arc.
@@ -103,7 +106,7 @@ TEST(Paying, OneSeatsLargeTollIsPaidOnlyIfAQuorumNeedsThatSeat) {
       host.scene.kill(host.seats[1]);
       host.scene.kill(host.seats[2]);
     }
-    host.finish();
+    host.scene.run_signed(20s);
     EXPECT_EQ(count_of(host.publisher.status().revision), 1U);
     EXPECT_EQ(host.solutions.size(), needed ? 1U : 0U);
   }
