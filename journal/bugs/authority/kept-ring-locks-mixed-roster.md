@@ -13,6 +13,7 @@ A report that comes too late for its height counts for the flag, so a slow autho
 
 **Cost.** One byte in each report. An authority forgets the others when it restarts, so a ring goes at the time that 0.5.0 would drop it if all restart at once, or if two of four have restarted since another went down. So it does when an authority is added. That is by reading.
 
-**Left.** An authority that ran this release, and returns as 0.5.0 just when the rest are locked on an entry that keeps a ring, stops the roster as before, until it is upgraded again or the fourth returns. While it is down, nothing tells it from one that will return unchanged. That is by reading too, and has no test.
+**Left.** An authority that ran this release, and returns as 0.5.0 just when the rest are locked on an entry that keeps a ring, stops the roster as before, until it is upgraded again or the fourth returns. While it is down, nothing tells it from one that will return unchanged. The tester's script, changed so that the authority first runs this release, showed that in its one run. It has no test yet.
 
 **Tests.** `Rules.AQuorumKeepsNoRingThatAnAuthorityOfRelease050Drops` and `Voting.AnAuthoritySaysThatAllKeepRingsOnlyIfEachLastReportedSo`. Neither runs an old program.
+The tester's script, with the real 0.5.0, stopped the roster in 2 of 2 runs before the fix, and in none of 5 after it.
