@@ -37,12 +37,11 @@ void LateRelays::hear(const RelayInfo& relay, const wire::Beat& beat, Duration g
   } else if (relay.relay_class != RelayClass::kPinnable && (word || gap > kBeatEvery + kLateBeat)) {
     step = 1;
   }
-  // A relay that wakes from a stall can send two beats at once, and the second shows no recovery.
-  if (step < 0 && (gap < kLateBeat || !records_.contains(relay.id))) return;
+  if (step < 0 && !records_.contains(relay.id)) return;
   Record& record = record_of(relay.id);
   record.score = std::clamp(record.score + step, 0, kFullScore);
   if (step > 0) record.stalled = step == kScoreOfStall;
-  if (record.score == kFullScore) record.late_at = scheduler_.now();
+  if (record.score == kFullScore) record.full_at = record.late_at = scheduler_.now();
 }
 
 void LateRelays::follow(const RosterPtr& roster) {
@@ -87,7 +86,10 @@ wire::LateMarkChanges LateRelays::changes(const RosterPtr& roster, bool may_mark
       const Duration hold = doubled(kFirstHold, record.marks - 1, kMostFirstHolds * kFirstHold);
       return scheduler_.now() >= record.late_at + hold;
     }
-    if (!may_mark || record.score < kFullScore || !relay.up()) return false;
+    // A prompt beat can follow at once, as a relay wakes from a stall, and before any report.
+    const bool is_full =
+        record.score == kFullScore || scheduler_.now() < record.full_at + kBeatEvery;
+    if (!may_mark || !is_full || !relay.up()) return false;
     const bool pinnable = relay.relay_class == RelayClass::kPinnable;
     const auto [room, is_new] = rooms.try_emplace({pinnable, record.stalled});
     if (is_new) room->second = has_room(pinnable, record.stalled);

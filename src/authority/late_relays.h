@@ -28,6 +28,8 @@ class LateRelays {
     bool stalled = false;
     // When the score was last full, or else when the record began.
     Time late_at;
+    // When its score was last full.
+    Time full_at = Time::min();
     // As last seen in the roster, and how often that has marked it.
     bool marked = false;
     unsigned marks = 0;

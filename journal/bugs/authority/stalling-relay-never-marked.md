@@ -6,8 +6,10 @@
 
 **Cause.** A relay that woke from a stall could send two beats at once. The first raised its score, and the second, being prompt, lowered it before any report was made.
 
-**Fix.** A beat that comes within 100 ms of the last lowers no score. The test of marked pins then passed on 24 seeds of 24, unchanged.
+**Fix.** A score that has been full within the last 2 s counts as full. The test of marked pins then passed on 24 seeds of 24, unchanged.
+
+**What failed.** At first a beat within 100 ms of the last lowered no score. Another model tester showed that a queue on a guard's line, which a visitor can cause, bunches its beats, and so decided whether it was marked. Scores now follow only from the order of beats, as before.
 
 **Still open.** On 4 seeds of 24 a client sends one or two introductions to a point in the first seconds after its mark has settled. That is untraced. `NoVisitCrossesAMarkedPointInAnyRole` now waits 7 s more, and its old timing is the expected failure `APointCanGetAnIntroductionJustAfterItsMarkHasSettled`. With the wait, 1 seed of 24 still fails, also untraced.
 
-**Test.** `LateRelaysTest.ASecondBeatAtTheEndOfEachStallHidesNothing`.
+**Test.** `LateRelaysTest.ASecondBeatAtTheEndOfEachStallHidesNothing`, and `BeatsThatAQueueHasBunchedMarkNoGuard` for the first form.

@@ -92,10 +92,21 @@ class LateRelaysTest : public testing::Test {
   bool may_mark_ = true;
 };
 
+TEST_F(LateRelaysTest, BeatsThatAQueueHasBunchedMarkNoGuard) {
+  wire::Beat stalled;
+  stalled.extensions.set(wire::RunningLate{.stalled = true});
+  for (int stall = 0; stall < 9; ++stall) {
+    clock_.advance(8s);
+    late_.hear(roster_->relays()[kPin], stalled, 8s);
+    for (int beat = 0; beat < 2; ++beat) late_.hear(roster_->relays()[kPin], {}, 0s);
+    EXPECT_THAT(late_.changes(roster_, true).places, IsEmpty());
+  }
+}
+
 TEST_F(LateRelaysTest, ASecondBeatAtTheEndOfEachStallHidesNothing) {
   wire::Beat stalled;
   stalled.extensions.set(wire::RunningLate{.stalled = true});
-  for (int stall = 0; stall < 2; ++stall) {
+  for (int stall = 0; stall < 3; ++stall) {
     clock_.advance(4s);
     late_.hear(roster_->relays()[0], stalled, 4s);
     late_.hear(roster_->relays()[0], {}, 0s);
