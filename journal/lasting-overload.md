@@ -104,3 +104,15 @@ A circuit has no general deadline. A guard may hold a new trunk for 12 s, and a 
 3. **Decide on asking first,** or carry the terms in the feed. `lets_visit_begin` is the one place to change.
 4. Give a guard's refusal one owner, and one rate. `Circuit`, `StemPool`, `Strain`, `LinePace` and now `Trunk` each hold a part.
 5. Run five fresh seeds, the `cut-` and `restart-` scenarios at full size, the rig's floods, and then real machines.
+
+## A second reading, and what was taken out
+
+A model tester who wrote none of it read each change for ways to move, find or link anybody. The figures above were taken with both of the changes that then went. Each patch applies to the commit that added it.
+
+| Change | Reading | Then |
+|---|---|---|
+| Publishing waits for points in use | A visitor's stream can delay another service's repairs by 45 s, even those that lack a quorum. Its gain was within the noise | Taken out: [the patch](lasting-overload-points-first.patch) |
+| The flood tool counts `overloaded` | It looked only at the last try, so one that had left and got no answer no longer counted as silent. It needs a flag for "ever left", and a test | Taken out: [the patch](lasting-overload-flood-count.patch). So a flood's refused introductions still count as silent or lost |
+| The price rises only at the least share | No leak. But a flood that steers the share to just above its floor pays a sixteenth of what it did, and honest draws then win 2%, not 10%. The reader would take it out, or restore a slow rise | Kept, since it is what ends the collapse. It is a known issue, and the slow rise is the next thing to try |
+| A stem is rebuilt at one visit in four | The debt is shared by identities, and has no time limit | Kept, with a line in the threat model |
+| Waits behind a guard end | Only the guard's own word sets it | Kept |

@@ -11,7 +11,7 @@ The far side chooses an origin's load, so an origin stays with a late guard if t
 
 | Case | Held by | Now |
 |---|---|---|
-| A new client | Nobody was waiting, and the stall passed for distance | [Fixed](bugs/guard/new-client-waits-for-starved-guard.md) |
+| A new client | Nobody was waiting, and the stall passed for distance | [Open: a fix was taken out](bugs/guard/new-client-waits-for-starved-guard.md) |
 | Seed 5 | The second guard's idle link was in slow start, and failed its trial | In the patch |
 | Seed 6 | The load was 10 s old, and not yet "usual" | In the patch |
 | Seed 13 | The first guard was silent, and the second late | In the patch |

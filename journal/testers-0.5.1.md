@@ -19,8 +19,10 @@ All ran the unchanged programs as separate processes, on one shared machine that
 | Doors and the drop | A tip that was sent again lacked parts that had been deleted. A silent page lost its files | Mended | |
 | Revocations and restarts | Keeping rings longer could stop a roster with an authority of 0.5.0 | Mended | A woken host passes a revoked client's request |
 | Tolls, stores and pacing | Many services overfilled a cap. A toll that had fallen was still paid | Mended | Visitors' short messages pass a cap |
+| Overload and guards | A new client's own thin line made it dial more guards | Taken out | |
+| | A queue on a guard's line decided its late mark | Mended | |
 
-So eight faults came from the fixes, in about half an hour of each tester's time. The mends were checked by the finders' scripts and by new tests, and by no further tester.
+So ten faults came from the fixes, in about half an hour of each tester's time. The mends were checked by the finders' scripts and by new tests, and by no further tester.
 
 ## Existing tests that changed
 
@@ -35,3 +37,7 @@ Any that is not here was read as at least as strict.
 | `test_a_full_directory_refuses…` | Stricter on tolls, but no longer restarts with a smaller store | Stays. It is again the test that pays real tolls |
 | `test_browse_warns_and_leaves_no_profile` | No longer required status 1 | It does again |
 | `Rules.RingsComeHalfAPeriodAhead…` | Not read. It now has both times at which a ring is dropped | |
+| The rig's `answered_once`, with the flood tool's new outcome | Not as strict | [Taken out](lasting-overload.md#a-second-reading-and-what-was-taken-out) |
+| `LateMarks.NoVisitCrossesAMarkedPointInAnyRole` | Weaker by 7 s. Its old timing, now an expected failure, lacked the check of the host's paths | That check is back. [The rest is open](bugs/authority/stalling-relay-never-marked.md) |
+| `LimitedGuard.VisitsBesideUploads…` | Acceptable. It skips on seeds that hide its bug, and keeps its floor | |
+| `test_a_service_has_its_part_of_the_cap…` | Not read. It went with a sentence of the guide that no release has had | |

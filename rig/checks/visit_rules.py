@@ -127,7 +127,7 @@ def answered_once(timeline: Timeline) -> Finding:
     finding = Finding()
     for flood in timeline["flood"]:
         got = flood["answer"]
-        ends = "served", "busy", "gone", "unheard", "refused", "lost", "overloaded"
+        ends = "served", "busy", "gone", "unheard", "refused", "lost"
         outcomes = {key: got.get(key, 0) for key in ends}
         finding.judge(
             flood,

@@ -36,10 +36,6 @@ class Failover {
 
   // Sends an echo, unless that pin has just been timed.
   void sample(Trunk& trunk);
-  // A stem has been begun on that guard's trunk. Until the first is finished the node counts as
-  // waiting, for as long as `is_wanted`.
-  void note_stem_begun(Trunk& guard, std::function<bool()> is_wanted);
-  void note_stem_finished();
   // The guard was taken for silent, and answers after all. A slow one does so as soon as it is
   // left.
   void note_return(const NodeId& guard);
@@ -69,22 +65,7 @@ class Failover {
     Time next_proof = Time::min();
   };
 
-  // The wait for the first stem. No far side has been reached, so none chooses this link's load.
-  struct Start {
-    explicit Start(Scheduler& scheduler) : timer(scheduler) {}
-    NodeId guard;
-    Time since;
-    std::function<bool()> is_wanted;
-    // The guard's trunk, until its handshake has been answered or refused.
-    std::weak_ptr<Trunk> unanswered;
-    int failed_trials = 0;
-    Timer timer;
-  };
-
   Time now() const { return context_.loop.now(); }
-  void watch_start();
-  bool holds_up_start(const PinHop& pin) const;
-  bool owes_handshake(const Trunk& trunk) const;
   Duration quickest(const PinHop& pin) const;
   Duration grace(const PinHop& pin) const;
   std::uint32_t weight_of(const PinHop& pin) const;
@@ -112,7 +93,6 @@ class Failover {
   const Policy policy_;
   std::map<PinHop, History> histories_;
   std::map<PinHop, Suspect> suspects_;
-  std::optional<Start> start_{context_.loop};
   // A vanguard's, which is sampled if the guard's echo is prompt.
   std::weak_ptr<Trunk> next_sample_;
   Lifetime lifetime_;

@@ -171,10 +171,7 @@ void Origin::add_pool(Colour colour, std::size_t least) {
                           .room = [this, colour] { return room_for_stock(colour); },
                           .spread = [this] { return spread(); }};
   stems_.emplace_back(of_colour(contexts_, colour), random_, least, std::move(source))
-      .on_works_changed = [this, colour] {
-    if (of_colour(stems_, colour).works()) of_colour(failovers_, colour).note_stem_finished();
-    loop_.defer(lifetime_.guard([this] { check_ready(); }));
-  };
+      .on_works_changed = [this] { loop_.defer(lifetime_.guard([this] { check_ready(); })); };
 }
 
 bool Origin::is_offline(Colour colour) const {
@@ -252,9 +249,6 @@ Stem Origin::build(Colour colour, const NodeId& unwanted_vanguard) {
   Stem stem;
   const bool client = options_.kind == Kind::kClient;
   TrunkPath trunks = of_colour(trunks_, colour).through(client ? RelayPath{guard} : pins);
-  of_colour(failovers_, colour).note_stem_begun(*trunks.front(), [this, colour] {
-    return !is_offline(colour);
-  });
   if (client) {
     stem.trunk = std::make_shared<Trunk>(context, trunks, *pins[1]);
     trunks.push_back(stem.trunk);

@@ -4,11 +4,6 @@
 #include <utility>
 
 namespace lh {
-namespace {
-
-constexpr Duration kYieldPoll = 250ms;
-
-}  // namespace
 
 Turnstile::Turn::Turn(Turnstile& turnstile, Rank rank, Task begin)
     : turnstile_(turnstile),
@@ -38,22 +33,10 @@ void Turnstile::leave() {
 
 bool Turnstile::may_admit() const { return !waiting_.empty() && under_way_ < places_; }
 
-bool Turnstile::yields() {
-  const auto [other, rank] = precedent_;
-  const Time now = scheduler_.now();
-  if (other == nullptr || other->waiting_.empty() || other->waiting_.begin()->first < rank) {
-    yields_until_.reset();
-    return false;
-  }
-  if (!yields_until_) yields_until_ = now + kLongestYield;
-  return waiting_.begin()->first == Rank{0} && now < *yields_until_;
-}
-
 void Turnstile::admit_soon() {
   if (!may_admit() || admit_.running()) return;
   admit_.start(0s, [this] {
     if (!may_admit()) return;
-    if (yields()) return admit_.start(kYieldPoll, [this] { admit_soon(); });
     Turn& turn = *waiting_.begin()->second;
     waiting_.erase(waiting_.begin());
     turn.place_.reset();

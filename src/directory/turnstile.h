@@ -20,7 +20,7 @@ class Turnstile {
   enum class Rank : std::uint8_t {};
 
   Turnstile(Scheduler& scheduler, Places limits, const UpkeepGate& gate)
-      : scheduler_(scheduler), limits_(limits), gate_(gate), admit_(scheduler) {}
+      : limits_(limits), gate_(gate), admit_(scheduler) {}
 
   class Turn;
   using Line = std::multimap<Rank, Turn*, std::greater<>>;
@@ -42,28 +42,19 @@ class Turnstile {
     std::optional<Line::iterator> place_;
   };
 
-  // Jobs of the lowest rank then wait while `other`, which must outlive this, has one of that rank
-  // or above waiting, but for no longer than this on end.
-  static constexpr Duration kLongestYield = 45s;
-  void yield_to(const Turnstile& other, Rank rank) { precedent_ = {&other, rank}; }
-
   std::uint64_t begun() const { return begun_; }
 
  private:
   bool may_admit() const;
-  bool yields();
   void admit_soon();
   void leave();
 
-  Scheduler& scheduler_;
   const Places limits_;
   const UpkeepGate& gate_;
   std::size_t places_ = limits_.fewest;
   std::size_t under_way_ = 0;
   std::uint64_t begun_ = 0;
   Line waiting_;
-  std::pair<const Turnstile*, Rank> precedent_{};
-  std::optional<Time> yields_until_;
   Timer admit_;
 };
 

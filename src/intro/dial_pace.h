@@ -10,9 +10,6 @@ namespace lh {
 // for goes as quickly as the way to the guard allows. The rest waits at the gate.
 class DialPace {
  public:
-  // In `dials`, of a point whose service has open streams.
-  static constexpr Turnstile::Rank kInUse{2};
-
   DialPace(Scheduler& scheduler, UpkeepGate& gate)
       : gate_(gate),
         starts_(scheduler, {kFirst, kMost}, gate),

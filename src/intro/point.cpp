@@ -25,7 +25,7 @@ constexpr Duration kLateOnTheWay = 150ms;
 constexpr std::size_t kCircuitsForNewPoint = 6;
 
 Turnstile::Rank rank_of(Point::Turn turn) {
-  if (turn == Point::Turn::kInUse) return DialPace::kInUse;
+  if (turn == Point::Turn::kInUse) return Turnstile::Rank{2};
   return turn == Point::Turn::kVisited ? Turnstile::Rank{1} : Turnstile::Rank{0};
 }
 

@@ -29,8 +29,6 @@ struct Upkeep {
       const auto trunk = origin.guard_trunk(colour);
       return trunk && trunk->rations();
     };
-    publishers.first_tries().yield_to(pace.dials(), DialPace::kInUse);
-    publishers.repairs().yield_to(pace.dials(), DialPace::kInUse);
     publishers.settled = [&origin] {
       return origin.follows_lazily() ? &origin.settled() : nullptr;
     };

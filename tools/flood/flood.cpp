@@ -17,9 +17,6 @@ constexpr Duration kAwaitAllClients = 10s;
 constexpr std::uint64_t kUsesOfTrunk = 200;
 constexpr Duration kTick = 4ms;
 constexpr Duration kLookupGap = 2s;
-constexpr Duration kReviewGap = 1s;
-// A later `overloaded` counts as no answer.
-constexpr Duration kLatestRefusal = 9s;
 // Past the ledger's limit, so that a late reply shows as late.
 constexpr Duration kGiveUpAfter = Ledger::kLongestWait + 2s;
 // For a point that has failed, so that the flood goes to those that work. Fewer failures in a row
@@ -188,22 +185,6 @@ void Flood::introduce(Shot& shot) {
 void Flood::await_point(Shot& shot) {
   await_reply(shot);
   shot.due.start(shot.origin->patience(colour(), kToPoint), [this, &shot] { hedge(shot); });
-  shot.review.start_at(shot.introduction->sent + kErrorAfter, [this, &shot] { review(shot); });
-}
-
-// As a visit does, and by the same rule.
-void Flood::review(Shot& shot) {
-  Introduction& introduction = *shot.introduction;
-  if (introduction.turned_away || loop_.now() > introduction.sent + kLatestRefusal) return;
-  const Verdict reached = verdict({.started = introduction.sent,
-                                   .overloaded = shot.origin->overloaded(colour()),
-                                   .held = shot.reached_point.has_value()},
-                                  loop_.now());
-  if (reached.fault == Fault::kOverloaded && reached.due <= loop_.now()) {
-    introduction.turned_away = loop_.now();
-  } else {
-    shot.review.start(kReviewGap, [this, &shot] { review(shot); });
-  }
 }
 
 bool Flood::may_try_again(const Shot& shot) const {
@@ -287,7 +268,6 @@ void Flood::stop_preparing(Shot& shot) {
 void Flood::settle(Shot& shot, Outcome outcome) {
   shot.limit.stop();
   shot.due.stop();
-  shot.review.stop();
   if (shot.reached_point) ledger_.time_from_point(outcome, loop_.now() - *shot.reached_point);
   const auto introduction = std::exchange(shot.introduction, nullptr);
   const Duration wait = loop_.now() - introduction->sent;
@@ -300,15 +280,9 @@ void Flood::settle(Shot& shot, Outcome outcome) {
     return;
   }
   introduction->settled = true;
-  const bool failed = outcome == Outcome::kSilent || outcome == Outcome::kPointUnreached ||
-                      outcome == Outcome::kRendezvousLost;
-  const bool unsent = failed && !shot.reached_point && !shot.introducer->has_left();
-  if (unsent && introduction->turned_away) {
-    return ledger_.close(Outcome::kOverloaded, shot.effort > 0,
-                         *introduction->turned_away - introduction->sent);
-  }
   if (was_refused_by_guard(shot, outcome)) ledger_.count_refused_by_guard();
-  if (outcome == Outcome::kSilent && unsent) ledger_.count_unsent();
+  if (outcome == Outcome::kSilent && !shot.reached_point && !shot.introducer->has_left())
+    ledger_.count_unsent();
   ledger_.close(outcome, shot.effort > 0, wait);
 }
 

@@ -65,13 +65,11 @@ class Flood {
     int repeats = 0;
     int tries_under_way = 1;
     bool settled = false;
-    // When a visit would have ended as `overloaded`. The tries go on, as an attacker's would.
-    std::optional<Time> turned_away;
   };
   // One try, and then its repeats.
   struct Shot {
     Shot(Scheduler& scheduler, std::shared_ptr<Target> aim)
-        : target(std::move(aim)), limit(scheduler), due(scheduler), review(scheduler) {}
+        : target(std::move(aim)), limit(scheduler), due(scheduler) {}
     std::shared_ptr<Target> target;
     Origin* origin = nullptr;
     std::unique_ptr<Introducer> introducer;
@@ -85,7 +83,6 @@ class Flood {
     std::optional<Time> reached_point;
     Timer limit;
     Timer due;
-    Timer review;
   };
 
   Colour colour() const { return other(colour_of(options_.service)); }
@@ -98,7 +95,6 @@ class Flood {
   void introduce(Shot& shot);
   void await_point(Shot& shot);
   void await_reply(Shot& shot);
-  void review(Shot& shot);
   bool may_try_again(const Shot& shot) const;
   void hedge(Shot& shot);
   void count_repeat(const Shot& shot, Outcome outcome);

@@ -50,7 +50,6 @@ Json Ledger::summary() const {
           {"refused", count(Outcome::kRefused)},
           {"lost", count(Outcome::kPointUnreached) + count(Outcome::kPointLost) +
                        count(Outcome::kRendezvousLost)},
-          {"overloaded", count(Outcome::kOverloaded)},
           {"silent", count(Outcome::kSilent)},
           {"silent_at_point", silent_at_point_},
           {"unsent", unsent_},

@@ -26,8 +26,6 @@ enum class Outcome : std::uint8_t {
   kPointLost,
   // The circuit to the rendezvous could not be built, or closed.
   kRendezvousLost,
-  // It never left, and by its guard's own word a visit had by then ended as `overloaded`.
-  kOverloaded,
   kSilent,
   kMaxValue = kSilent,
 };
