@@ -51,7 +51,7 @@ constexpr int kLastingCalm = 50;
 // network still full. Any sooner, and slow processors would lose visits that had won.
 constexpr double kFirstEffort = 6;
 constexpr double kMostEffort = wire::kMostPassEffort;
-constexpr double kEffortStep = 0.15;
+constexpr double kEffortStep = 0.25;
 // A surge's queues drain sooner than this, once hardly anybody wins.
 constexpr Duration kDrainsWithin = 8s;
 // Those who will not pay would fill the network again at once, so the price falls slowly.

@@ -9,3 +9,6 @@
 **Cost.** A flood that pays effort 6 and leaves a little room is never outbid. It used to need 10. `AdmissionControlTest.AFloodThatLeavesALittleRoomCanKeepTheFirstPrice` is an expected failure.
 
 **Test.** `AdmissionControlTest.ASurgeThatTheLotteryHoldsNeverRaisesThePrice`
+
+**Afterwards.** Starting later, the price no longer always reached its top within a minute of an overload that the lottery cannot hold: `ThePriceRisesWhereTheLotteryDoesNotHelp` failed 17 runs of 30, since polls are timed at random.
+Its step went from 0.15 to 0.25. That test then failed none of 3,000 runs, and 18 with a step of 0.2. The scenarios were not run again with it.
