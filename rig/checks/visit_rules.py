@@ -161,7 +161,7 @@ def honest_in_a_flood(timeline: Timeline) -> Finding:
     finding = Finding()
     for visit in timeline["visit"]:
         if timeline.is_slowed(visit["host"], *span(visit)) and timeline.is_calm(*span(visit)):
-            busy = visit["error"] == "busy" or "busy" in visit.get("complaint", "")
+            busy = visit["error"] == "busy"
             finding.judge(visit, neither_served_nor_busy=not succeeded(visit) and not busy)
             finding.note("told busy", busy)
     # A flood that the host kept up with shows nothing.

@@ -23,6 +23,12 @@ class Refusal(Exception):
     """The proxy gave an error, which this names."""
 
 
+def named_error(complaint: str) -> str | None:
+    """`connect` names the error of a visit that failed, and none for a stream that broke."""
+    named = re.search(r"^lanternhouse: ([a-z_]+): ", complaint, re.MULTILINE)
+    return named[1] if named else None
+
+
 async def enter(end: End, door: Door, address: str, identity: str, order: Order) -> None:
     """Returns after the head of the backend's response."""
     credentials = b"Proxy-Authorization: Basic %b\r\n\r\n" % base64.b64encode(identity.encode())

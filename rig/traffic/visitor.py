@@ -13,7 +13,7 @@ from ..plan import Node
 from ..scenario import Door, Traffic
 from ..software import Lanternhouse
 from ..station import Station
-from .doors import Refusal, enter
+from .doors import Refusal, enter, named_error
 from .pump import End, Order
 from .services import ABSENT, recent_mortal, reloaded
 
@@ -73,7 +73,7 @@ class Visitor:
                     end.leave_after = order.down // 2
                 await end.exchange(sent, order.up, expected, order.seconds, fin)
             if command:
-                await _judge_command(command, end, seen)
+                await judge_command(command, end, seen)
         except Refusal as refusal:
             seen["error"], end.ending = str(refusal), "refused"
         finally:
@@ -139,7 +139,7 @@ class Visitor:
             return subprocess.Popen(words, stdin=fd, stdout=fd, stderr=subprocess.PIPE)
 
 
-async def _judge_command(command: "subprocess.Popen[bytes]", end: End, seen: Event) -> None:
+async def judge_command(command: "subprocess.Popen[bytes]", end: End, seen: Event) -> None:
     """`connect` tells a clean end from any other by its exit status alone."""
     if end.ending not in ("clean", "reset"):
         return
@@ -149,3 +149,5 @@ async def _judge_command(command: "subprocess.Popen[bytes]", end: End, seen: Eve
     end.ending = "reset" if command.returncode else "clean"
     if command.returncode and command.stderr:
         seen["complaint"] = command.stderr.read().decode().strip()
+        if end.first_byte is None and (error := named_error(seen["complaint"])):
+            raise Refusal(error)

@@ -1,14 +1,16 @@
 """The rig: scenarios, lines, reports and whole runs. A time is only ever a lower bound here."""
 
+import asyncio
 import math
 import socket
+import struct
 import subprocess
 import threading
 import time
 from collections import Counter
 
 import pytest
-from harness.program import PATIENCE, ROOT
+from harness.program import BINARY, PATIENCE, ROOT
 from harness.scenarios import RIG, needs_namespaces, play, report_of, rig
 
 from rig.checks.timeline import Timeline
@@ -22,6 +24,9 @@ from rig.report.waits import Outcomes, Requests
 from rig.run import fit_clock
 from rig.scenario import Fault, Goal, Scenario, read_table
 from rig.script import Script
+from rig.traffic.doors import Refusal
+from rig.traffic.pump import End
+from rig.traffic.visitor import judge_command
 
 
 def every_case():
@@ -315,3 +320,29 @@ def test_the_yardstick_takes_our_scenarios():
     result = rig("yardstick", "--help")
     assert result.returncode == 0, result.stderr
     assert all(name in result.stdout for name in ("bulk-wan", "upload", "quick-bulk"))
+
+
+def test_an_error_of_connect_is_that_error_and_only_a_broken_stream_is_a_reset(lab, network):
+    def reset(connection):
+        connection.recv(1)
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        connection.close()
+
+    host, client = lab.host(network, {80: lab.backend(reset)}), lab.client(network)
+
+    async def ending(port):
+        ours, theirs = socket.socketpair()
+        words = [BINARY, "connect", f"{host.address}:{port}", f"--state={client.state}"]
+        with theirs:
+            command = subprocess.Popen(words, stdin=theirs, stdout=theirs, stderr=subprocess.PIPE)
+        with command:
+            end = End(ours)
+            with end.watched():
+                await end.write(b"x")
+                await end.read(1)
+            await judge_command(command, end, {})
+        return end.ending
+
+    assert asyncio.run(ending(80)) == "reset"
+    with pytest.raises(Refusal, match="^refused$"):
+        asyncio.run(ending(81))
