@@ -6,7 +6,8 @@ namespace lh {
 std::vector<NamedCapability> own_capabilities() {
   return {{Capability::kBase, "base"},
           {Capability::kFixes1, "fixes1"},
-          {Capability::kSteady, "steady"}};
+          {Capability::kSteady, "steady"},
+          {Capability::kFixes2, "fixes2"}};
 }
 
 }  // namespace lh

@@ -18,9 +18,10 @@ constexpr ParameterKey key_for(ParameterKey kind, Capability capability) {
 }
 inline constexpr ParameterKey kStartOfFixes = key_for(ParameterKey::kStart, Capability::kFixes1);
 inline constexpr ParameterKey kStartOfSteady = key_for(ParameterKey::kStart, Capability::kSteady);
+inline constexpr ParameterKey kStartOfFixes2 = key_for(ParameterKey::kStart, Capability::kFixes2);
 // Authorities vote for these unasked, since users' safety must not wait for a vote that nobody
 // calls.
-inline constexpr std::array kDefaultStarts{kStartOfFixes, kStartOfSteady};
+inline constexpr std::array kDefaultStarts{kStartOfFixes, kStartOfSteady, kStartOfFixes2};
 // Whether it is such a key, whose value is a time.
 bool is_scheduled(ParameterKey key);
 std::optional<Capability> required_by(ParameterKey key);

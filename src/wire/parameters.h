@@ -13,6 +13,8 @@ enum class Capability : std::uint8_t {
   kFixes1 = 1,
   // All of 0.5.0 that does.
   kSteady = 2,
+  // The fixes since 0.5.0 that do.
+  kFixes2 = 3,
 };
 inline constexpr std::uint8_t kMostCapabilities = 32;
 

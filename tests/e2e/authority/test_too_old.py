@@ -35,7 +35,7 @@ def test_a_requirement_waits_for_the_relays_and_then_leaves_old_nodes_behind(lab
 
     relays = network.relays()
     upgrade(network, later, *relays[:6])
-    shares = {"base": 1, "fixes1": 1, "steady": 1, "31": 0.5}
+    shares = {"base": 1, "fixes1": 1, "steady": 1, "fixes2": 1, "31": 0.5}
     eventually(lambda: seen_by(old)["capabilities"] == shares, "half the weight")
     assert "90% is needed" in seen_by(voters[0])["held"][0]["why"]
     assert "require.31" not in seen_by(old)["parameters"]
