@@ -102,7 +102,7 @@ set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS ON)
 set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS_POLICY ">=")
 set(CPACK_DEBIAN_PACKAGE_DEPENDS 
-    "iproute2, nftables, procps, systemd | systemd-sysusers, systemd | systemd-tmpfiles")
+    "iproute2, netbase, nftables, procps, systemd | systemd-sysusers, systemd | systemd-tmpfiles")
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS "firefox-esr | chromium, obfs4proxy, python3 (>= 3.11), zenity")
 # dpkg knows only this machine's architecture and libraries.
 if(CMAKE_CROSSCOMPILING)

@@ -6,6 +6,7 @@
 
 #include "access/transport.h"
 #include "crypto/key_file.h"
+#include "crypto/unseen.h"
 #include "http/percent.h"
 #include "roster/bridge_colour.h"
 
@@ -57,7 +58,7 @@ UpstreamProxy read_proxy(const Setting& setting) {
 }
 
 BridgeLine read_bridge(const Setting& setting) {
-  const std::vector<std::string> words = words_of(trimmed(setting.text()));
+  const std::vector<std::string> words = words_of(with_plain_spaces(setting.text()));
   const auto address = words.size() >= 4 ? Endpoint::parse(words[1]) : std::nullopt;
   if (!address) {
     setting.fail(

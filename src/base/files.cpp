@@ -59,15 +59,7 @@ bool write_new(const Path& path, ByteSpan content) {
 // A file with no name leaves nothing if its writer is killed. EOPNOTSUPP if there can be none here.
 bool create_unnamed(int folder, const Path& name, ByteSpan content) {
   const FileDescriptor file(openat(folder, ".", O_TMPFILE | O_WRONLY | O_CLOEXEC, 0600));
-  if (!file || !write_all(file.get(), content)) return false;
-  const std::string opened = fmt::format("/proc/self/fd/{}", file.get());
-  if (linkat(AT_FDCWD, opened.c_str(), folder, name.c_str(), AT_SYMLINK_FOLLOW) == 0) {
-    // Its count of links is its own, and a sync of its folder need not store that.
-    return fsync(file.get()) == 0;
-  }
-  // There is no /proc, or there are no links.
-  if (errno == ENOENT || errno == EPERM) errno = EOPNOTSUPP;
-  return false;
+  return file && write_all(file.get(), content) && link_unnamed(file.get(), folder, name.c_str());
 }
 
 std::string draft_of_new(const Path& path) { return path.string() + ".unfinished"; }

@@ -69,6 +69,20 @@ bool rename_new(int from_folder, const char* from, int to_folder, const char* to
   return false;
 }
 
+bool link_unnamed(int file, int folder, const char* name) {
+  const std::string opened = "/proc/self/fd/" + std::to_string(file);
+  if (linkat(AT_FDCWD, opened.c_str(), folder, name, AT_SYMLINK_FOLLOW) != 0) {
+    if (errno == ENOENT || errno == EPERM) errno = EOPNOTSUPP;
+    return false;
+  }
+  // Its count of links is its own, and a sync of its folder need not store that.
+  if (fsync(file) == 0) return true;
+  const int code = errno;
+  unlinkat(folder, name, 0);
+  errno = code;
+  return false;
+}
+
 // EINVAL is the answer of a file system that has no such call, such as a disc's.
 bool sync_folder(int folder) { return fsync(folder) == 0 || errno == EINVAL; }
 

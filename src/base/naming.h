@@ -36,6 +36,10 @@ class LockedFile {
 [[nodiscard]] bool rename_over_own(int from_folder, const char* from, int to_folder,
                                    const char* to);
 
+// Names a file that was opened with O_TMPFILE. It fails with EEXIST rather than replace a file, and
+// with EOPNOTSUPP if there is no /proc, or there are no links.
+[[nodiscard]] bool link_unnamed(int file, int folder, const char* name);
+
 // Returns once the folder's names are on disk, as far as its file system can be asked.
 [[nodiscard]] bool sync_folder(int folder);
 

@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "base/log.h"
 #include "base/random.h"
+#include "base/troubles.h"
 #include "cli/commands.h"
 #include "config/bandwidth.h"
 #include "crypto/key_file.h"
@@ -73,6 +74,15 @@ void require_same_keys(const Path& file, const std::string& line) {
 std::set<Path> files_in(const Path& folder) {
   std::error_code missing;
   return {std::filesystem::recursive_directory_iterator(folder, missing), {}};
+}
+
+// The note of its last line goes with keys/, so only the rest of the folder shows that it has run.
+void require_keys_folder(const Path& state) {
+  if (!exists(state / "roster") || !files_in(state / "keys").empty()) return;
+  throw UsageError(fmt::format(
+      "this bridge has run before, but its keys are missing; restore {}, or, to start with a new "
+      "line, delete {}",
+      (state / "keys").string(), (state / "roster").string()));
 }
 
 // Up to 0.4.0 no line was recorded. If such a bridge had to make a key, its backup lacked one. The
@@ -146,6 +156,7 @@ int run_bridge(const Arguments& arguments) {
   }
 
   Daemon daemon(arguments, "bridge");
+  require_keys_folder(options.state);
   const bool had_key = exists(options.state / "keys" / "node.key");
   BridgeRelay bridge(daemon.loop(), options);
   move_transport_files(options.state / "transport", transport_folder);
@@ -174,7 +185,7 @@ int run_bridge(const Arguments& arguments) {
   note_line(line_file, line);
   daemon.print(line);
   TransportProbe probe(daemon.loop(), transport, method);
-  answer_network_status(daemon.control(), bridge.roster());
+  answer_network_status(daemon.control(), bridge.roster(), bridge.follower());
   daemon.reload = [&](const DiskDone& done) {
     bridge.set_bandwidth(read_bandwidth(arguments.reread({"bandwidth"})));
     log::info("reloaded");
@@ -183,8 +194,7 @@ int run_bridge(const Arguments& arguments) {
   return daemon.run([&] {
     Json status = bridge.status();
     status["line"] = line;
-    if (const auto trouble = probe.trouble())
-      status.update({{"healthy", false}, {"trouble", *trouble}});
+    add_trouble(status, probe.trouble());
     return status;
   });
 }

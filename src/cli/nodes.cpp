@@ -223,7 +223,7 @@ int run_relay(const Arguments& arguments) {
     }
     ++i;
   }
-  answer_network_status(daemon.control(), relay.roster());
+  answer_network_status(daemon.control(), relay.roster(), relay.follower());
   daemon.reload = [&](const DiskDone& done) {
     const Limits limits = read_limits(arguments.reread({"bandwidth", "quota"}));
     relay.set_limits(limits.bandwidth, limits.quota);

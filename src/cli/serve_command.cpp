@@ -1,3 +1,4 @@
+#include <boost/algorithm/string/replace.hpp>
 #include <nlohmann/json.hpp>
 #include <thread>
 
@@ -88,9 +89,8 @@ MetricsServer::Pages metrics_pages(const Daemon& daemon, const HostControl& cont
     for (const Json& service : health["services"]) {
       const std::string name = service["name"];
       const std::string subject = "service '" + name + "'";
-      if (why && why->starts_with(subject) && control.is_ephemeral(name)) {
-        return "an ephemeral service" + why->substr(subject.size());
-      }
+      if (why && control.is_ephemeral(name))
+        boost::replace_all(*why, subject, "an ephemeral service");
     }
     return why;
   };

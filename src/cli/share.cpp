@@ -15,7 +15,7 @@
 #include "daemon/serve_control.h"
 #include "daemon/sleep.h"
 #include "drop/inbox.h"
-#include "drop/incoming_file.h"
+#include "drop/room.h"
 #include "drop/server.h"
 #include "drop/shared_files.h"
 
@@ -24,8 +24,9 @@ namespace {
 
 constexpr std::uint16_t kHttpPort = 80;
 constexpr Duration kRedrawEvery = 250ms;
+constexpr Duration kLookEvery = 250ms;
 // For what has been written but has not yet reached the visitor.
-constexpr Duration kLongestDrain = 2s;
+constexpr Duration kLastAnswers = 2s;
 
 // On a terminal alone. It leaves the cursor at the line's start, so any other line replaces it.
 class ProgressLine {
@@ -48,10 +49,38 @@ class ProgressLine {
   Timer timer_;
 };
 
+// Lets transfers go on for up to `longest`. A connection that only waits holds up nothing.
+class Stopping {
+ public:
+  Stopping(Host& host, const drop::Progress& progress, Duration longest)
+      : host_(host), progress_(progress), longest_(longest), timer_(host.origin().loop()) {}
+
+  void operator()(bool hurried, const Task& stop) {
+    timer_.stop();
+    host_.drain(hurried ? 0s : longest_, stop);
+    if (hurried || longest_ <= kLastAnswers) return;
+    if (!progress_.is_idle() && isatty(STDERR_FILENO) != 0)
+      log::info("waiting for uploads to finish; press Ctrl-C again to cut them");
+    await_transfers(longest_ - kLastAnswers, stop);
+  }
+
+ private:
+  void await_transfers(Duration left, const Task& stop) {
+    if (progress_.is_idle()) return host_.drain(kLastAnswers, stop);
+    if (left <= kLookEvery) return;
+    timer_.start(kLookEvery, [this, left, stop] { await_transfers(left - kLookEvery, stop); });
+  }
+
+  Host& host_;
+  const drop::Progress& progress_;
+  const Duration longest_;
+  Timer timer_;
+};
+
 // Unless the address is kept, the key is never stored. The guards always are, since new ones at
 // each start would soon include a hostile one.
 int serve_site(const Arguments& arguments, const std::string& role, const drop::Progress& progress,
-               const std::function<drop::Server::Site(Daemon&)>& make_site) {
+               Duration drain, const std::function<drop::Server::Site(Daemon&)>& make_site) {
   const bool lasting = arguments.flag("keep-address");
   for (const char* ending : {".key", ".signing"}) {
     if (!lasting && exists(service_file(arguments["state"].path(), role, ending))) {
@@ -93,9 +122,9 @@ int serve_site(const Arguments& arguments, const std::string& role, const drop::
     if (!note_retirement(host, name)) daemon.print(fmt::format("http://{}/", format_address(key)));
   };
   const ProgressLine line(daemon.loop(), progress);
-  daemon.drain = [&](bool hurried, const Task& stop) {
-    host.drain(hurried ? 0s : kLongestDrain, stop);
-  };
+  Stopping stopping(host, progress, drain);
+  daemon.drain = std::ref(stopping);
+  daemon.longest_drain = [drain] { return drain; };
   return daemon.run([&] { return host.status(); });
 }
 
@@ -104,7 +133,7 @@ int share(const Arguments& arguments) {
   for (const Setting& path : arguments.all("path")) paths.push_back(path.path());
   drop::Progress progress;
   drop::SharedFiles files(paths, progress);
-  return serve_site(arguments, "share", progress, [&](Daemon& daemon) {
+  return serve_site(arguments, "share", progress, kLastAnswers, [&](Daemon& daemon) {
     if (files.shows(daemon.state())) {
       arguments["state"].fail("must be outside what is shared, or visitors could read your guards");
     }
@@ -120,14 +149,17 @@ int receive(const Arguments& arguments) {
     arguments["folder"].fail("must be a folder that you can read and write");
   }
   drop::Progress progress;
-  return serve_site(arguments, "receive", progress, [&](Daemon& daemon) {
+  const Duration drain = arguments["drain"].duration();
+  return serve_site(arguments, "receive", progress, drain, [&](Daemon& daemon) {
     daemon.watch_disk([folder] { drop::check_folder(folder); });
     const auto print = [&daemon](const Path& path) { daemon.print(path.string()); };
     // A log would keep the time of a source's visit after the tip has been erased.
     const auto show = [](std::string_view why) {
       if (isatty(STDERR_FILENO) != 0) log::warning("{}", why);
     };
-    return drop::Inbox{folder, arguments["title"].text(), most_bytes, progress, print, show};
+    drop::Inbox inbox{folder, arguments["title"].text(), most_bytes, progress, print, show};
+    inbox.tidy();
+    return inbox;
   });
 }
 
@@ -167,6 +199,8 @@ Command receive_command() {
                   {"address", "ADDRESS", "Refuse to start unless the stored key has this address"},
                   standby_option(),
                   take_over_option(),
+                  {"drain", "TIME", "How long uploads may go on after SIGTERM or Ctrl-C",
+                   Option::kValue, "60s"},
                   {"title", "TEXT", "The page's heading", Option::kValue,
                    "Send a message or files"},
                   host_bandwidth_option(),

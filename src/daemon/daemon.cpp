@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "base/json_object.h"
 #include "base/log.h"
+#include "base/troubles.h"
 #include "system/system_loop.h"
 
 namespace lh {
@@ -110,12 +111,11 @@ Json Daemon::completed(Json of_role) const {
   move_members(answer, {{"role", role_}, {"version", LH_VERSION}, {"pid", getpid()}});
   move_members(answer, std::move(of_role));
   answer["congestion_control"] = loop_.congestion_control();
-  if (const auto trouble = disk_ ? disk_->trouble() : std::nullopt) {
-    answer.update({{"healthy", false}, {"trouble", *trouble}});
-  }
+  // The role's own troubles then follow from that.
   if (is_asleep()) {
     answer.update({{"healthy", false}, {"trouble", "it is asleep"}, {"asleep", true}});
   }
+  if (disk_) add_trouble(answer, disk_->trouble());
   return answer;
 }
 
@@ -182,11 +182,7 @@ void Daemon::try_reloading(const DiskDone& done) const {
   }
 }
 
-std::set<std::string> Daemon::trouble_in_status() const {
-  const Json trouble = health().value("trouble", Json());
-  if (!trouble.is_string() || trouble.get<std::string>().empty()) return {};
-  return {trouble.get<std::string>()};
-}
+std::set<std::string> Daemon::trouble_in_status() const { return each_trouble(health()); }
 
 void Daemon::log_troubles() {
   next_look_.start_deferrable(kLookEvery, [this] { log_troubles(); });

@@ -163,11 +163,14 @@ Json trouble_with(const RosterView& view) {
   return view.stale() ? Json("this node's roster is old, so the network may have changed") : Json();
 }
 
-Json network_json(const RosterView& view) {
+// A node that is `cut_off` has only a roster that nobody is left to correct.
+Json network_json(const RosterView& view, const std::optional<std::string>& cut_off) {
   Json answer = roster_json(view);
   answer.update({{"usable", is_usable(view, nullptr, view.stale())},
                  {"trouble", trouble_with(view)},
                  {"arcs_without_quorum", arcs_without_quorum(view, nullptr)}});
+  if (cut_off && answer["usable"] == true)
+    answer.update({{"usable", false}, {"cut_off", true}, {"trouble", *cut_off}});
   return answer;
 }
 
@@ -189,18 +192,17 @@ Json network_json(const Authority& authority) {
 
 }  // namespace
 
-void answer_network_status(ControlServer& control, const RosterView& view) {
-  control.handle("network", {}, [&view](const Json& /*request*/, const Reply& reply) {
-    reply.send(network_json(view));
+void answer_network_status(ControlServer& control, const RosterView& view,
+                           const Follower& follower) {
+  control.handle("network", {}, [&view, &follower](const Json& /*request*/, const Reply& reply) {
+    const std::string why = "no authority or relay answers this node";
+    reply.send(network_json(view, follower.reaches_nobody() ? std::optional(why) : std::nullopt));
   });
 }
 
 void answer_network_status(ControlServer& control, Origin& origin) {
   control.handle("network", {}, [&origin](const Json& /*request*/, const Reply& reply) {
-    Json answer = network_json(origin.roster());
-    if (const auto why = origin.trouble(); why && answer["usable"] == true)
-      answer.update({{"usable", false}, {"cut_off", true}, {"trouble", *why}});
-    reply.send(answer);
+    reply.send(network_json(origin.roster(), origin.trouble()));
   });
 }
 

@@ -9,6 +9,7 @@
 #include "drop/message.h"
 #include "drop/multipart.h"
 #include "drop/part_head.h"
+#include "drop/room.h"
 #include "http/html.h"
 
 namespace lh::drop {
@@ -24,6 +25,8 @@ constexpr std::string_view kCutName = "INCOMPLETE.txt";
 constexpr std::string_view kCutNote = "This tip was cut short, and may lack files.\n";
 // A browser's hang-up comes right behind its request.
 constexpr auto kLongestHangUp = 10s;
+// Of an upload's files that wait for their names. Each holds a descriptor.
+constexpr std::size_t kMostOpen = 8;
 
 struct Refusal {
   unsigned status;
@@ -61,6 +64,12 @@ std::string unlike_a_message(std::string name) {
       name.insert(++at, "file_");
   }
   return name;
+}
+
+Path write_cut_note(const Inbox& inbox, const std::string& tag) {
+  Path note = inbox.folder / (tag + std::string(kCutName));
+  if (export_file(note, bytes_of(kCutNote))) inbox.on_received(note);
+  return note;
 }
 
 // The message and files of one request.
@@ -112,16 +121,13 @@ class Upload {
     // Another try of the same form may have left the note, or be about to.
     inbox_.kept->forbid(mark_of_note());
     std::error_code missing;
-    remove(cut_note(), missing);
+    remove(inbox_.folder / (tag_ + std::string(kCutName)), missing);
   }
 
   // So that what was kept does not pass for the whole tip.
   void note_cut() const try {
     if (rows_.empty() || tag_.empty()) return;
-    inbox_.kept->once(mark_of_note(), [this] {
-      if (export_file(cut_note(), bytes_of(kCutNote))) inbox_.on_received(cut_note());
-      return cut_note();
-    });
+    inbox_.kept->once(mark_of_note(), [this] { return write_cut_note(inbox_, tag_); });
   } catch (const Error& error) {
     inbox_.on_failed(error.what());
   }
@@ -139,7 +145,6 @@ class Upload {
     std::optional<Digest> mark;
   };
 
-  Path cut_note() const { return inbox_.folder / (tag_ + std::string(kCutName)); }
   Digest mark_of_note() const {
     return hash("note of a tip", {bytes_of(form_ticket_), bytes_of(tag_)});
   }
@@ -182,9 +187,9 @@ class Upload {
     }
     name_ = safe_name(name);
     if (!form_ticket_.empty()) mark_.emplace(form_ticket_, name);
-    const IncomingFile* beside = unsettled_.empty() ? nullptr : unsettled_.back().file.get();
-    file_ = std::make_unique<IncomingFile>(inbox_.folder, beside);
+    file_ = std::make_unique<IncomingFile>(arrival());
   }
+  Arrival& arrival() { return arrival_ ? *arrival_ : arrival_.emplace(inbox_.folder); }
   void store(ByteSpan bytes) {
     file_->write(bytes);
     if (mark_) mark_->add(bytes);
@@ -207,7 +212,8 @@ class Upload {
     if (!file_) return;
     unsettled_.push_back(finish(unlike_a_message(tag_ + name_), name_));
     questions_ = transfer_.value().questions();
-    if (is_watched()) settle();
+    if (is_watched()) return settle();
+    if (unsettled_.size() > kMostOpen) unsettled_.back().file->set_aside();
   }
   // Megabytes can still be on their way when a source closes the page, having picked the wrong
   // file. So a file from a page that asks after its upload waits, until the page asks again, or the
@@ -233,6 +239,7 @@ class Upload {
       const auto source = form_ticket_.empty() ? Secret::generate().bytes
                                                : hash("tag", {bytes_of(form_ticket_)}).bytes;
       tag_ = to_hex(ByteSpan(source).first(4)) + "-";
+      arrival().set_tag(tag_);
     }
     begin({});
     store(bytes_of(*text));
@@ -265,6 +272,7 @@ class Upload {
   const std::string ticket_;
   const std::string form_ticket_;
   std::optional<Progress::Transfer> transfer_;
+  std::optional<Arrival> arrival_;
   std::unique_ptr<IncomingFile> file_;
   std::vector<Part> unsettled_;
   // How many its page had asked when the last of those came.
@@ -310,6 +318,12 @@ void receive(const Inbox& inbox, Exchange& exchange) {
 }
 
 }  // namespace
+
+void Inbox::tidy() const try {
+  Arrival::sweep(folder, [this](const std::string& tag) { write_cut_note(*this, tag); });
+} catch (const Error& error) {
+  on_failed(error.what());
+}
 
 void Inbox::operator()(Exchange& exchange) const {
   const std::string_view method = exchange.request().method();

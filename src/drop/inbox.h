@@ -21,6 +21,8 @@ struct Inbox {
   std::function<void(std::string_view why)> on_failed;
   std::shared_ptr<KeptParts> kept = std::make_shared<KeptParts>();
 
+  // At the start. It deletes what a crash has left, and notes each tip that it cut.
+  void tidy() const;
   void operator()(Exchange& exchange) const;
 };
 

@@ -2,16 +2,15 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
-#include <sys/statvfs.h>
+#include <sys/sendfile.h>
 
 #include <clocale>
 #include <cuchar>
-#include <fstream>
 
 #include "base/naming.h"
 #include "crypto/secret.h"
 #include "crypto/text.h"
-#include "drop/message.h"
+#include "drop/room.h"
 
 namespace lh::drop {
 namespace {
@@ -19,24 +18,7 @@ namespace {
 // Of a file system's 255, leaving room for a tag and a number.
 constexpr std::size_t kLongestName = 200;
 constexpr std::size_t kLongestExtension = 16;
-// Strangers must not fill the disk, which the rest of the machine needs.
-constexpr std::uint64_t kSpareBytes = std::uint64_t{256} << 20;
-// Nor its table of files, which empty ones would.
-constexpr std::uint64_t kSpareFiles = 4096;
 constexpr char32_t kLastLetter = 0x10ffff;
-
-[[noreturn]] void fail(std::string_view what, int code = errno) {
-  const std::string message =
-      fmt::format("cannot {} an upload: {}", what, std::generic_category().message(code));
-  if (code == ENOSPC || code == EDQUOT || code == EFBIG) throw DiskFull(message);
-  throw Error(message);
-}
-
-FileDescriptor open_folder(const Path& path) {
-  FileDescriptor folder(open(path.c_str(), O_DIRECTORY | O_CLOEXEC));
-  if (!folder) fail("open the folder for");
-  return folder;
-}
 
 // These reorder or hide text, so that "gpj.exe" can be shown as "exe.jpg".
 bool is_direction_mark(char32_t letter) {
@@ -77,34 +59,9 @@ std::pair<std::string_view, std::string_view> split_extension(std::string_view n
   return {name.substr(0, dot), name.substr(dot)};
 }
 
-std::uint64_t available_memory() {
-  std::ifstream file("/proc/meminfo");
-  for (std::string word; file >> word && word != "MemAvailable:";) {
-  }
-  std::uint64_t kibibytes = 0;
-  file >> kibibytes;
-  return kibibytes << 10U;
-}
-
-void check_room(const FileDescriptor& folder, std::size_t bytes, std::uint64_t files) {
-  struct statvfs disk {};
-  if (fstatvfs(folder.get(), &disk) != 0) fail("store");
-  // Some file systems have no table of files, and count none.
-  const bool has_files = disk.f_files == 0 || disk.f_favail >= files;
-  // One that counts no blocks may be all of memory, as ramfs is.
-  const std::uint64_t room =
-      disk.f_blocks == 0 ? available_memory() : std::uint64_t{disk.f_bavail} * disk.f_frsize;
-  if (has_files && room >= kSpareBytes + bytes) return;
-  throw DiskFull("uploads are refused, since the disk is nearly full");
-}
+std::string hidden_name() { return to_hex(ByteSpan(Secret::generate().bytes).first(8)); }
 
 }  // namespace
-
-void check_folder(const Path& folder) {
-  const FileDescriptor opened = open_folder(folder);
-  if (faccessat(opened.get(), ".", W_OK | X_OK, 0) != 0) fail("begin");
-  check_room(opened, kLongestMessage, kSpareFiles);
-}
 
 std::string safe_name(std::string_view given) {
   given = given.substr(0, given.find_last_not_of("/\\") + 1);
@@ -115,57 +72,83 @@ std::string safe_name(std::string_view given) {
   return name[0] == '.' || name[0] == '-' ? "_" + name : name;
 }
 
-IncomingFile::IncomingFile(const Path& folder, const IncomingFile* beside)
-    : path_(folder),
-      folder_(beside != nullptr ? beside->folder_
-                                : std::make_shared<FileDescriptor>(open_folder(folder))),
-      temporary_(".incomplete-" + to_hex(ByteSpan(Secret::generate().bytes).first(8))) {
-  check_room(*folder_, 0, kSpareFiles);
+IncomingFile::IncomingFile(const Arrival& arrival) : arrival_(arrival) {
+  const FileDescriptor inbox = open_inbox(arrival.inbox());
+  // The arrival's own folder has taken one, and gives it back.
+  check_room_for_files(inbox.get(), 1);
+  file_ = FileDescriptor(openat(inbox.get(), ".", O_RDWR | O_TMPFILE | O_CLOEXEC, 0600));
+  // FAT, NFS and most FUSE file systems have no files without names.
+  if (!file_) create_hidden();
+}
+
+void IncomingFile::create_hidden() {
+  hidden_ = hidden_name();
   file_ = FileDescriptor(
-      openat(folder_->get(), temporary_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
-  if (!file_) fail("begin");
+      openat(arrival_.folder(), hidden_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  if (!file_) fail_to("begin");
 }
 
 IncomingFile::~IncomingFile() {
-  if (!temporary_.empty()) unlinkat(folder_->get(), temporary_.c_str(), 0);
+  // NFS keeps an open file's name, and so its folder.
+  file_ = FileDescriptor();
+  if (!hidden_.empty()) unlinkat(arrival_.folder(), hidden_.c_str(), 0);
 }
 
 void IncomingFile::write(ByteSpan bytes) {
   // Only for bytes that have come: refusing a stated length would let anyone measure the disk.
-  check_room(*folder_, bytes.size(), 0);
+  check_room_for_bytes(file_.get(), bytes.size());
   size_ += bytes.size();
   while (!bytes.empty()) {
     const ssize_t size = ::write(file_.get(), bytes.data(), bytes.size());
-    if (size <= 0) fail("write");
+    if (size <= 0) fail_to("write");
     bytes = bytes.subspan(static_cast<std::size_t>(size));
   }
 }
 
 void IncomingFile::finish() {
-  if (fsync(file_.get()) != 0) fail("write");
-  file_ = FileDescriptor();
+  if (fsync(file_.get()) != 0) fail_to("write");
+  if (!hidden_.empty()) file_ = FileDescriptor();
+}
+
+void IncomingFile::set_aside() {
+  if (!hidden_.empty()) return;
+  hidden_ = hidden_name();
+  if (!link_unnamed(file_.get(), arrival_.folder(), hidden_.c_str())) {
+    if (errno != EOPNOTSUPP) fail_to("store");
+    const FileDescriptor unnamed = std::move(file_);
+    create_hidden();
+    for (off_t at = 0; std::cmp_less(at, size_);) {
+      if (sendfile(file_.get(), unnamed.get(), &at, size_ - at) <= 0) fail_to("write");
+    }
+  }
+  finish();
+}
+
+bool IncomingFile::take_name(int folder, const std::string& name) {
+  if (hidden_.empty()) {
+    if (link_unnamed(file_.get(), folder, name.c_str())) return true;
+    if (errno != EOPNOTSUPP) return false;
+    set_aside();
+  }
+  const char* from = hidden_.c_str();
+  return rename_new(arrival_.folder(), from, folder, name.c_str()) ||
+         (errno == EOPNOTSUPP && rename_over_own(arrival_.folder(), from, folder, name.c_str()));
 }
 
 Path IncomingFile::keep(const std::string& name) {
   // Whichever folder has the path by now, so that the path that is returned is true.
-  const FileDescriptor folder = open_folder(path_);
+  const FileDescriptor folder = open_inbox(arrival_.inbox());
   const auto [stem, extension] = split_extension(name);
   std::string kept = name;
-  const auto take_name = [&] {
-    const char* from = temporary_.c_str();
-    return rename_new(folder_->get(), from, folder.get(), kept.c_str()) ||
-           (errno == EOPNOTSUPP &&
-            rename_over_own(folder_->get(), from, folder.get(), kept.c_str()));
-  };
-  for (int copy = 2; !take_name(); ++copy) {
-    if (errno != EEXIST) fail("name");
+  for (int copy = 2; !take_name(folder.get(), kept); ++copy) {
+    if (errno != EEXIST) fail_to("name");
     kept = fmt::format("{} ({}){}", stem, copy, extension);
   }
-  temporary_.clear();
-  if (sync_folder(folder.get())) return path_ / kept;
+  hidden_.clear();
+  if (sync_folder(folder.get())) return arrival_.inbox() / kept;
   const int code = errno;
   unlinkat(folder.get(), kept.c_str(), 0);
-  fail("store", code);
+  fail_to("store", code);
 }
 
 }  // namespace lh::drop

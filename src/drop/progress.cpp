@@ -37,6 +37,11 @@ std::uint64_t Progress::Transfer::questions() const {
   return questions_;
 }
 
+bool Progress::is_idle() const {
+  const std::lock_guard lock(mutex_);
+  return transfers_ == 0;
+}
+
 std::string Progress::line() const {
   const std::lock_guard lock(mutex_);
   if (transfers_ == 0) return "";

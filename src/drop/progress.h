@@ -33,6 +33,7 @@ class Progress {
     std::uint64_t questions_ = 0;
   };
 
+  bool is_idle() const;
   // Such as "2 transfers: 1.2 GB of 4.0 GB (30%)". Empty if there is none.
   std::string line() const;
   // Such as {"done":1000,"size":4000}. Both are 0 if no transfer has that ticket.

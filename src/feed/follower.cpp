@@ -355,7 +355,7 @@ std::optional<std::string> Follower::trouble(const std::optional<std::string>& s
   if (!view_.stale()) return std::nullopt;
   return fmt::format("the newest roster is {:.0f} s old: {}",
                      in_seconds(view_.now() - view_->time()),
-                     failures_ > 1 ? "no source can be reached" : "the authorities may be down");
+                     reaches_nobody() ? "no source can be reached" : "the authorities may be down");
 }
 
 }  // namespace lh

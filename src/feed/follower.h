@@ -78,6 +78,8 @@ class Follower {
   // Whether one has answered since all last failed.
   bool served() const { return answered_ && failures_ == 0; }
   bool failing() const { return failures_ > 0; }
+  // Every source that it knows has failed twice over.
+  bool reaches_nobody() const { return failures_ > 1; }
   // All its sources have failed, and it pauses before it tries again.
   Callback<> on_failed;
   // A source has answered, with or without news.

@@ -33,10 +33,11 @@ void require_noted(const Path& state, const std::string& name, const Path& file,
   const auto* key = std::get_if<ServiceKey>(&parsed);
   if (found && (key == nullptr || *key == found->key())) return;
   throw UsageError(fmt::format(
-      "service '{}' had {}, but its key {} is {}; restore that from a backup, or delete {} to get "
-      "a new address",
+      "service '{}' had {}, but its key {} is {}; restore that from a backup, or delete {} to {}",
       name, key != nullptr ? "the address " + format_address(*key) : "an address", file.string(),
-      found ? "another's" : "missing", address_file(state, name).string()));
+      found ? "another's" : "missing", address_file(state, name).string(),
+      found ? "serve " + format_address(found->key()) + ", which is that key's"
+            : "get a new address"));
 }
 
 }  // namespace

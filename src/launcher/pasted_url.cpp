@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <boost/nowide/utf/utf.hpp>
 #include <charconv>
 #include <locale>
 #include <utility>
@@ -10,25 +9,13 @@
 #include "base/error.h"
 #include "crypto/address.h"
 #include "crypto/suffix.h"
+#include "crypto/unseen.h"
 #include "names/name.h"
 #include "names/near_miss.h"
 
 namespace lh::launcher {
 namespace {
 
-namespace utf = boost::nowide::utf;
-
-// White space of any width, and what editors and chat programs put where a long word may break, or
-// around text that runs in another direction.
-constexpr auto kUnseen = std::to_array<std::pair<char32_t, char32_t>>({{0, ' '},
-                                                                       {0xa0, 0xa0},
-                                                                       {0xad, 0xad},
-                                                                       {0x61c, 0x61c},
-                                                                       {0x2000, 0x200f},
-                                                                       {0x2028, 0x202f},
-                                                                       {0x205f, 0x206f},
-                                                                       {0x3000, 0x3000},
-                                                                       {0xfeff, 0xfeff}});
 // What a PDF or an East Asian keyboard has in place of a host's own characters.
 constexpr auto kTypeset = std::to_array<std::pair<char32_t, std::string_view>>({{U'ﬀ', "ff"},
                                                                                 {U'ﬁ', "fi"},
@@ -60,18 +47,6 @@ constexpr auto kPairs =
                                                                   {"（", "）"}});
 // These end a sentence.
 constexpr std::string_view kStops = ".,;:!";
-
-// With its bytes. What is not UTF-8 is a letter that no table has.
-std::pair<char32_t, std::string_view> first_letter(std::string_view text) {
-  const auto* end = text.begin();
-  const char32_t letter = utf::utf_traits<char>::decode(end, text.end());
-  return {letter, {text.begin(), end}};
-}
-
-bool is_unseen(char32_t letter) {
-  return std::ranges::any_of(kUnseen,
-                             [&](auto it) { return it.first <= letter && letter <= it.second; });
-}
 
 std::string_view without_unseen_ends(std::string_view text) {
   std::string_view seen;

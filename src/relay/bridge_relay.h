@@ -28,6 +28,7 @@ class BridgeRelay {
   const NodeId& id() const { return id_; }
   const Endpoint& endpoint() const { return endpoint_; }
   const RosterView& roster() const { return roster_; }
+  const Follower& follower() const { return follower_; }
   Json status() const;
   void set_bandwidth(std::uint64_t bandwidth) { links_.set_bandwidth(bandwidth); }
 

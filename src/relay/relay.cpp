@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
+#include "base/troubles.h"
 #include "crypto/key_file.h"
 #include "roster/classes.h"
 
@@ -198,20 +199,21 @@ void Relay::reconnect(const NodeId& id, int tries) {
   });
 }
 
-Json Relay::status() const {
-  auto trouble = roster_.trouble();
+// Each of these would cause the ones after it.
+std::optional<std::string> Relay::network_trouble() const {
+  if (port_trouble_) return port_trouble_;
   if (!listening_)
-    trouble = "its --quota has nothing left for today, so it is off the network until it has room";
-  if (port_trouble_) trouble = port_trouble_;
+    return "its --quota has nothing left for today, so it is off the network until it has room";
+  auto trouble = roster_.trouble();
   if (!trouble && roster_->height() == 0) trouble = links_.version_trouble();
-  if (!trouble && links_.is_full())
-    trouble = "it turns users away for want of open files; raise its limit, as with 'ulimit -n'";
   if (!trouble) trouble = check_in_.trouble();
-  if (!trouble) trouble = follower_.trouble();
-  if (!trouble) trouble = directory_.trouble();
+  return trouble ? trouble : follower_.trouble();
+}
+
+Json Relay::status() const {
   const SeatPoint::Counts at_seats = intro_point_.at_seats();
   Json status{{"role", "relay"},
-              {"healthy", !trouble},
+              {"healthy", true},
               {"id", to_hex(id_.bytes)},
               {"incarnation", to_hex(incarnation_.bytes)},
               {"roster_height", roster_->height()},
@@ -237,7 +239,12 @@ Json Relay::status() const {
   // No trouble, since a supervisor may stop a relay that is unhealthy.
   if (quota_ && quota_->used_up() && listening_)
     status["quota"] = "it has used its --quota, but stays on the network, since it may be a guard";
-  if (trouble) status["trouble"] = *trouble;
+  add_trouble(status, network_trouble());
+  if (links_.is_full()) {
+    add_trouble(status,
+                "it turns users away for want of open files; raise its limit, as with 'ulimit -n'");
+  }
+  add_trouble(status, directory_.trouble());
   if (const auto notice = roster_.upgrade_notice()) status["upgrade"] = *notice;
   if (const auto complaint = roster_.clock_complaint()) status["clock"] = *complaint;
   return status;

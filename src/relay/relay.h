@@ -48,6 +48,7 @@ class Relay {
 
   const NodeId& id() const { return id_; }
   const RosterView& roster() const { return roster_; }
+  const Follower& follower() const { return follower_; }
   Json status() const;
   // As in Options. If it throws Error for a damaged count, nothing has changed.
   void set_limits(std::uint64_t bandwidth, std::uint64_t quota);
@@ -58,6 +59,7 @@ class Relay {
   void move_port(const Endpoint& from, const Endpoint& to);
 
  private:
+  std::optional<std::string> network_trouble() const;
   std::optional<Listing> listing_of(const NodeId& id) const;
   std::optional<Peer> draw(Purpose purpose);
   void probe_down_or_restarted();

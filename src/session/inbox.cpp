@@ -64,7 +64,7 @@ bool Inbox::starts_holding_back() {
   return share_.budget().is_short() && !std::exchange(held_back_, true);
 }
 
-std::uint32_t Inbox::grant(Time now, Duration round_trip) {
+std::uint32_t Inbox::grant(Time now, Duration round_trip, bool at_once) {
   if (read_since_grant_ < (held_back_ ? kLeastGrant / 4 : kLeastGrant)) return 0;
   const Duration round = std::max(round_trip, kShortestRound);
   if (now - round_began_ >= round) {
@@ -72,7 +72,8 @@ std::uint32_t Inbox::grant(Time now, Duration round_trip) {
     read_this_round_ = 0;
     round_began_ = now;
   }
-  read_this_round_ += std::exchange(read_since_grant_, 0);
+  const std::size_t read = std::exchange(read_since_grant_, 0);
+  read_this_round_ += read;
 
   const std::size_t promised = credit_ + share_.held() - local_;
   const std::size_t wanted = 4 * std::max(read_this_round_, read_last_round_);
@@ -82,7 +83,9 @@ std::uint32_t Inbox::grant(Time now, Duration round_trip) {
     const std::size_t earned = share_.budget().is_short() ? 0 : std::min(wanted, window);
     window = std::clamp(kHeldBack + earned, kBaseWindow, kMostWindow);
   }
-  const std::size_t more = window - std::min(window, promised);
+  // A window shrinks by degrees, or its writer would stand still until the reader had caught up.
+  const std::size_t least = at_once || share_.budget().is_short() ? 0 : read / 2;
+  const std::size_t more = std::max(window - std::min(window, promised), least);
   credit_ += more;
   return static_cast<std::uint32_t>(more);
 }

@@ -8,7 +8,8 @@ namespace lh::session {
 
 // What a stream has received and its application has not read, and the window that bounds it. The
 // window is four times what the application read in the last round trip, so only a reader that
-// keeps up earns a large one. It holds memory only while it holds data.
+// keeps up earns a large one, and one that slows down loses it by degrees. It holds memory only
+// while it holds data.
 class Inbox {
  public:
   // `evicted` runs once the budget has dropped the data.
@@ -29,7 +30,8 @@ class Inbox {
   // True once, when the far side is to be asked to leave kHeldBack of its credit unused.
   bool starts_holding_back();
   // The credit to give now, if it is enough to be worth a frame.
-  std::uint32_t grant(Time now, Duration round_trip);
+  // A legacy line's window shrinks `at_once`.
+  std::uint32_t grant(Time now, Duration round_trip, bool at_once);
 
  private:
   std::list<Bytes> chunks_;

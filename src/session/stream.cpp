@@ -175,7 +175,8 @@ void Stream::deliver(Time now) {
   if (over() || !pipe_) return;
   if (!pauses_for_receipt(now)) write_out();
   if (expects_data() && !is_cut() && !splice_.is_broken(kNear)) {
-    if (const std::uint32_t credit = inbox_.grant(now, line_.round_trip().least())) {
+    if (const std::uint32_t credit =
+            inbox_.grant(now, line_.round_trip().least(), line_.is_legacy())) {
       volunteer_receipt();
       line_.send(wire::frame::Credit{id_, credit}, kBusyAckDelay);
     }

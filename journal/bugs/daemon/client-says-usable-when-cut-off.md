@@ -8,7 +8,8 @@
 
 **Fix.** A client or host also asks whether it gets through, by the function behind its `status`.
 
-**Not changed.** A relay or bridge builds no circuits, and still answers from its roster. The command exits 0 whenever it has an answer.
+A relay or bridge builds no circuits, so it goes by whether any source of the roster answers.
 
-**Test.** `test_the_network_is_not_usable_for_a_client_that_reaches_no_relay`.
-For what is left, `test_open_network_status.py::test_the_network_is_not_usable_for_the_last_relay` is expected to fail.
+**Not changed.** The command exits 0 whenever it has an answer.
+
+**Test.** `test_the_network_is_not_usable_for_a_client_that_reaches_no_relay` and `test_the_network_is_not_usable_for_the_last_relay`.

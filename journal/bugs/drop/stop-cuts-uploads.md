@@ -1,11 +1,13 @@
-# Stopping a tip drop cuts its uploads
+# Stopping a tip drop cut its uploads
 
 **Found by** a model reader.
 
-**How it showed.** SIGTERM is promised to let streams finish. An upload whose last bytes came 5 s after it got no answer. This was listed as a limit, with no test.
+**How it showed.** SIGTERM is promised to let streams finish. An upload whose last bytes came 5 s after it got no answer.
 
-**Cause, as read.** `receive` drains for a fixed 2 s, and has neither `--drain` nor `restart`.
+**Cause.** `receive` drained for a fixed 2 s.
 
-**Open.** No attempt has been made yet.
+**Fix.** It has the host's `drain`, with 60 s by default. Once no upload is under way it waits only the 2 s, so that a browser's spare connection holds up no stop.
 
-**Test.** `test_open_uploads.py::test_a_drop_that_is_told_to_stop_lets_an_upload_finish` is expected to fail.
+**Cost.** A drop that is stopped during an upload takes no new tip for up to a minute. An upload that needs longer is still cut, and gets its note.
+
+**Test.** The last three tests of `test_tips_under_way.py`. The first of them failed without the fix.

@@ -10,7 +10,6 @@
 
 **What failed.** At first a part was not stored again even if it had left the inbox. Another model tester deleted a cut tip's fragment, and the source was then told "Received" for a message that was nowhere. A repeat after collecting is now a second copy, under the same tag.
 
-**Cost.** Uploads from the form are hashed. The memory of parts ends with the process, and a crash leaves no note. Files with no message have no tag, and so no note.
+**Cost.** Uploads from the form are hashed. The memory of parts ends with the process, so a repeat after a restart is a second copy under the same tag. Files with no message have no tag, and so no note.
 
-**Test.** The first three tests of `test_tip_endings.py`, which failed without the fix.
-For what is left, `test_open_uploads.py::test_a_tip_that_a_crash_cut_does_not_look_whole` is expected to fail.
+**Test.** The first three tests of `test_tip_endings.py`, which failed without the fix. [A crash's note](unfinished-files-in-inbox.md) came later.

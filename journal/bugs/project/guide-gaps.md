@@ -6,7 +6,6 @@
 
 **Cause.** The guide's test ran on one machine, with one sshd and no restore.
 
-**Fix.** The guide has those steps, and a drop-in that removes nginx's old socket. The package makes `keys/`. **Still open:** a backup that is unpacked over a drop which has started once gets misleading advice, and a standby that is set up by the guide warns of new guards.
+**Fix.** The guide has those steps, and a drop-in that removes nginx's old socket. The package makes `keys/`. A key that differs from the noted address is refused with the address that it would serve, and no word of a new one. A standby logs no warning of new guards.
 
-**Test.** `test_guide_newsroom.py` kills nginx and runs the drop-in's command. The other steps are prose, and no test runs them.
-For what is left, `test_open_restore_advice.py::test_a_drop_that_is_given_its_backup_is_not_told_of_a_new_address` and `test_open_restore_advice.py::test_a_standby_is_not_told_to_restore_another_hosts_guards` are expected to fail.
+**Test.** `test_guide_newsroom.py` kills nginx and runs the drop-in's command, and `test_restore_advice.py` has the two messages. The other steps are prose, and no test runs them.

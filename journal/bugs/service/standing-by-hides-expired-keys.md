@@ -4,8 +4,8 @@
 
 **How it showed.** Keys were renewed only on the standby. Once that served, the first host said only that another host had the same key.
 
-**Cause, as read.** `Service::trouble` tests for standing by before the keys, and a trouble hides the warning.
+**Cause.** `Service::trouble` tests for standing by before the keys, and a trouble hides the warning.
 
-**Open.** No attempt has been made yet.
+**Fix.** `status` says every trouble, through one function, `add_trouble`. A disk's or a transport's trouble had also overwritten the others, and a relay's first had hidden its directory's. Troubles that follow from one another, such as no roster and no guard, still give only the cause. A host names five services at most.
 
-**Test.** `test_open_expired_keys.py::test_a_host_whose_standby_serves_says_that_its_keys_have_run_out` is expected to fail.
+**Test.** `test_expired_keys.py` and `test_every_trouble.py`, which failed without the fix.

@@ -11,4 +11,4 @@
 **Cost.** `share` says "sent" for a file that lies whole in the socket of a visitor who has ended its request, and who may never read it. So it already did through `run`.
 
 **Test.** `Streams.AServicesFlushDoesNotWaitForItsVisitorToRead` and `test_endings.py::test_a_service_does_not_see_when_its_visitor_reads`. Both failed without the fix.
-For what is left, `test_open_uploads.py::test_share_does_not_call_a_file_sent_that_was_never_read` is expected to fail.
+For what is left, `test_open_downloads.py::test_share_does_not_call_a_file_sent_that_was_never_read` is expected to fail.

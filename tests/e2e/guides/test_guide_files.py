@@ -6,6 +6,7 @@ import re
 import select
 import shlex
 import shutil
+from contextlib import suppress
 from pathlib import Path
 from urllib.parse import quote, urlsplit
 
@@ -156,9 +157,15 @@ def test_an_upload_outlasts_a_pause(lab, network, client):
         threads = Path(f"/proc/{daemon.pid}/task").iterdir()
         return {(each / "stat").read_text().rsplit(")")[-1].split()[0] for each in threads}
 
+    def unfinished_sizes():
+        files = Path(f"/proc/{daemon.pid}/fd").iterdir()
+        with suppress(FileNotFoundError):
+            held = [file for file in files if file.is_file() and file.readlink().parent == inbox]
+            return [file.stat().st_size for file in held]
+
     with client.connect(address) as stream:
         stream.sendall(b"PUT /x HTTP/1.1\r\nContent-Length: 8\r\n\r\nhalf")
-        eventually(lambda: [file.stat().st_size for file in inbox.iterdir()] == [4], "one half")
+        eventually(lambda: unfinished_sizes() == [4], "one half")
         daemon.pause()
         eventually(lambda: states() == {"T"}, "the pause")
         daemon.resume()

@@ -65,6 +65,12 @@ def installed(tmp_path):
     return tmp_path / "prefix"
 
 
+def test_the_package_depends_on_what_run_calls(deb):
+    """ip and nft look protocols up in a file of netbase."""
+    needed = output("dpkg-deb", "--field", deb, "Depends").strip().split(", ")
+    assert {"iproute2", "nftables", "netbase"} <= set(needed)
+
+
 def end_if_running(process):
     with suppress(ProcessLookupError):
         signal.pidfd_send_signal(process.fileno(), signal.SIGKILL)

@@ -109,13 +109,43 @@ TEST(IncomingFile, ItReplacesNothingAndLeavesNothingUnlessKept) {
   const TempFolder folder;
   std::filesystem::create_symlink(folder.path() / "elsewhere", folder.path() / "a.txt");
   for (const char* name : {"a (2).txt", "a (3).txt"}) {
-    IncomingFile file(folder.path());
+    const Arrival arrival(folder.path());
+    IncomingFile file(arrival);
     file.write(bytes_of(name));
     EXPECT_EQ(read_file(file.keep("a.txt")), copy_of(bytes_of(name)));
     EXPECT_TRUE(exists(folder.path() / name));
   }
-  IncomingFile(folder.path()).write(bytes_of("cut"));
+  IncomingFile(Arrival(folder.path())).write(bytes_of("cut"));
   EXPECT_EQ(std::distance(std::filesystem::directory_iterator(folder.path()), {}), 3);
+}
+
+TEST(IncomingFile, OneThatWasSetAsideIsKeptOrDeletedLikeAnother) {
+  const TempFolder folder;
+  {
+    const Arrival arrival(folder.path());
+    IncomingFile kept(arrival);
+    IncomingFile cut(arrival);
+    for (IncomingFile* file : {&kept, &cut}) {
+      file->write(bytes_of("whole"));
+      file->finish();
+      file->set_aside();
+    }
+    EXPECT_EQ(read_file(kept.keep("a")), copy_of(bytes_of("whole")));
+  }
+  EXPECT_EQ(std::distance(std::filesystem::directory_iterator(folder.path()), {}), 1);
+}
+
+TEST(Arrival, ASweepTakesWhatACrashLeftAndSparesAnotherDropsUpload) {
+  const TempFolder folder;
+  Arrival live(folder.path());
+  live.set_tag("11111111-");
+  create_directories(folder.path() / ".incomplete-0123456789abcdef22222222-");
+  replace_file(folder.path() / ".incomplete-0123456789abcdef22222222-/part", bytes_of("x"));
+  replace_file(folder.path() / ".incomplete-fedcba9876543210", bytes_of("x"));
+  std::vector<std::string> cut;
+  Arrival::sweep(folder.path(), [&](const std::string& tag) { cut.push_back(tag); });
+  EXPECT_EQ(cut, std::vector<std::string>{"22222222-"});
+  EXPECT_EQ(std::distance(std::filesystem::directory_iterator(folder.path()), {}), 1);
 }
 
 TEST(Message, KeepsEveryScriptAndCannotDriveATerminal) {

@@ -37,6 +37,32 @@ TEST_F(SlowLine, EachStreamIsReadSteadily) {
   EXPECT_LT(world.host_budget.held(), 150'000U);
 }
 
+// As a player does, once it has filled its buffer.
+TEST(FastLine, AReaderThatSlowsDownKeepsItsWriterGoing) {
+  for (const bool uploads : {false, true}) {
+    World world;
+    Talk& talk = world.open();
+    App& writer = uploads ? talk.visitor : talk.backend;
+    App& reader = *writer.peer;
+    writer.write(kEndless);
+    while (reader.received < 60 * kMiB) world.clock.advance(10ms);
+    reader.read_only(0);
+    world.clock.advance(2s);
+    const std::size_t held = writer.taken - reader.received;
+    ASSERT_GT(held, 3 * kBaseWindow);
+    for (int span = 0; span < 60; ++span) {
+      const std::size_t before = writer.taken;
+      for (int second = 0; second < 20; ++second) {
+        reader.read_only(50'000);
+        world.clock.advance(1s);
+      }
+      ASSERT_GT(writer.taken - before, 300'000U) << span;
+    }
+    EXPECT_LE(writer.taken - reader.received, kBaseWindow);
+    EXPECT_THAT(world.faults, testing::IsEmpty());
+  }
+}
+
 TEST_F(SlowLine, AnEndWaitsBehindWhatWasReadAhead) {
   answer_and([&] { talk.backend.close_writing(); });
   world.clock.advance(60s);

@@ -1,11 +1,10 @@
-"""An open bug: a relay judges the network by a roster that nobody is left to change."""
+"""A relay does not judge the network by a roster that nobody is left to change."""
 
 import json
 
-from harness import eventually, known_issue, promised, run
+from harness import eventually, run
 
 
-@known_issue
 def test_the_network_is_not_usable_for_the_last_relay(lab):
     network = lab.network(relays=12, authorities=1)
     last = network.relays()[0]
@@ -16,5 +15,4 @@ def test_the_network_is_not_usable_for_the_last_relay(lab):
 
     eventually(is_usable)
     network.kill(*(node for node in network.nodes() if node.name != last.name))
-    with promised():
-        eventually(lambda: not is_usable(), "it to notice", 20)
+    eventually(lambda: not is_usable(), "it to notice", 20)

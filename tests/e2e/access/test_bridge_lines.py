@@ -1,8 +1,8 @@
-"""Open bugs: a bridge's line that changes, or cannot work, with no word of it."""
+"""A bridge's line never changes, or fails to work, with no word of it."""
 
 import shutil
 
-from harness import eventually, known_issue, promised
+from harness import eventually
 
 
 def start_bridge(lab, network, colour):
@@ -15,7 +15,6 @@ def has_refused(daemon):
     return not daemon.running() and daemon.wait() != 0
 
 
-@known_issue
 def test_a_bridge_that_has_lost_its_keys_folder_takes_no_new_line(lab, network):
     bridge, line = start_bridge(lab, network, "amber")
     eventually(lambda: bridge.status().get("healthy"))
@@ -23,15 +22,13 @@ def test_a_bridge_that_has_lost_its_keys_folder_takes_no_new_line(lab, network):
     shutil.rmtree(bridge.state / "keys")
     bridge.start()
     eventually(lambda: has_refused(bridge) or bridge.status().get("healthy"))
-    now = eventually(bridge.lines)[0] if bridge.running() else line
-    with promised():
-        assert now == line
+    assert has_refused(bridge) and not (bridge.state / "keys/node.key").exists()
+    (bridge.state / "roster").unlink()
+    bridge.start()
+    assert eventually(bridge.lines)[0] != line
 
 
-@known_issue
-def test_a_line_that_ends_in_a_no_break_space_works_or_is_refused(lab, network):
+def test_a_line_that_ends_in_a_no_break_space_works(lab, network):
     amber, blue = (start_bridge(lab, network, colour)[1] for colour in ("amber", "blue"))
     pasted = lab.client(network, f"--bridge={amber}\u00a0", f"--bridge={blue}", wait=False)
-    lab.client(network, f"--bridge={amber}", f"--bridge={blue}")
-    with promised():
-        eventually(lambda: has_refused(pasted) or pasted.status().get("healthy"), "either", 15)
+    eventually(lambda: pasted.status().get("healthy"), "it to connect")

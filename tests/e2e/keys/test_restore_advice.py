@@ -1,15 +1,14 @@
-"""Open bugs: wrong advice to one who restores a backup, or sets up a standby by the guide."""
+"""The advice to one who restores a backup, or sets up a standby by the guide."""
 
 import shutil
 
-from harness import eventually, known_issue, promised
+from harness import eventually
 from harness.drops import start
 from harness.replicas import service_of
 from keys.test_key_limits import new_vault
 from replica.test_standby import host_with, sign
 
 
-@known_issue
 def test_a_drop_that_is_given_its_backup_is_not_told_of_a_new_address(lab, network):
     inbox = lab.folder("inbox")
     words = ["receive", inbox, "--keep-address"]
@@ -25,11 +24,9 @@ def test_a_drop_that_is_given_its_backup_is_not_told_of_a_new_address(lab, netwo
         (fresh.state / "addresses/receive").unlink()
         fresh.start()
     assert address in eventually(fresh.lines, "the URL")[0]
-    with promised():
-        assert "a new address" not in fresh.log.read_text()
+    assert "a new address" not in fresh.log.read_text()
 
 
-@known_issue
 def test_a_standby_is_not_told_to_restore_another_hosts_guards(lab, network):
     (vault, address), keys = new_vault(lab), lab.folder("keys")
     sign(vault, network, keys, "2d")
@@ -37,5 +34,5 @@ def test_a_standby_is_not_told_to_restore_another_hosts_guards(lab, network):
     standby = host_with(lab, network, keys, b"2", "--standby")
     eventually(lambda: service_of(standby).get("standing_by"))
     status = standby.status()
-    with promised():
-        assert "'guards'" not in status.get("note", "") + status.get("warning", "")
+    assert "'guards'" not in status.get("note", "") + status.get("warning", "")
+    assert "had no guards" not in standby.log.read_text()

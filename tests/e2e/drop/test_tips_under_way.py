@@ -1,15 +1,14 @@
-"""Open bugs of transfers that are under way at `receive` and `share`."""
+"""Uploads that are under way as the inbox is collected, or the drop is stopped or killed."""
 
 import os
 import signal
-import socket
 import time
 from contextlib import suppress
 
 import pytest
 from drop.test_tip_endings import body_of
 from drop.test_tips import post_head
-from harness import eventually, known_issue, promised, read_all
+from harness import eventually, read_all
 from harness.drops import start
 
 BODY = body_of("a tip", leak="x" * 300_000)
@@ -37,38 +36,34 @@ def finish_tip(stream):
     return b""
 
 
-@known_issue
 def test_collecting_the_inboxs_files_harms_no_upload(lab, network, client, inbox):
     _, stream = begin_tip(lab, network, client, inbox)
     collected = lab.folder("collected")
-    for file in filter(os.path.isfile, list(inbox.iterdir())):
+    for file in filter(os.path.isfile, list(inbox.rglob("*"))):
         file.rename(collected / file.name)
     answer = finish_tip(stream)
-    with promised():
-        assert b"Received" in answer
+    assert b"Received" in answer
+    assert [name[9:] for name in os.listdir(collected)] == ["message.txt"]
+    assert [file.read_text() for file in inbox.iterdir()] == ["x" * 300_000]
 
 
-@known_issue
 def test_a_restart_removes_the_unfinished_file_that_a_crash_left(lab, network, client, inbox):
     drop, _ = begin_tip(lab, network, client, inbox)
     drop.kill()
     drop.start()
     eventually(drop.lines, "the URL")
-    with promised():
-        assert list(inbox.glob(".incomplete-*")) == []
+    assert list(inbox.glob(".incomplete-*")) == []
 
 
-@known_issue
 def test_a_tip_that_a_crash_cut_does_not_look_whole(lab, network, client, inbox):
     drop, _ = begin_tip(lab, network, client, inbox)
     drop.kill()
     drop.start()
     eventually(drop.lines, "the URL")
-    with promised():
-        assert list(inbox.glob("*INCOMPLETE.txt"))
+    [message] = inbox.glob("*message.txt")
+    assert (inbox / message.name.replace("message", "INCOMPLETE")).exists()
 
 
-@known_issue
 def test_a_drop_that_is_told_to_stop_lets_an_upload_finish(lab, network, client, inbox):
     drop, stream = begin_tip(lab, network, client, inbox)
     drop.signal(signal.SIGTERM)
@@ -76,20 +71,21 @@ def test_a_drop_that_is_told_to_stop_lets_an_upload_finish(lab, network, client,
     answer = finish_tip(stream)
     stream.close()
     assert drop.wait() == 0
-    with promised():
-        assert b"Received" in answer
+    assert b"Received" in answer
 
 
-@known_issue
-def test_share_does_not_call_a_file_sent_that_was_never_read(lab, network, client):
-    folder = lab.folder("shared")
-    (folder / "notes").write_text("a few words")
-    share, address = start(lab, network, folder, "share", "notes")
-    with client.connect(address) as stream:
-        stream.sendall(b"GET /notes HTTP/1.1\r\n\r\n")
-        stream.shutdown(socket.SHUT_WR)
-        assert stream.recv(1, socket.MSG_PEEK)
-        time.sleep(3)
-        said = share.log.read_text()
-    with promised():
-        assert "sent notes" not in said
+def test_a_stop_does_not_wait_for_a_connection_that_asks_nothing(lab, network, client, inbox):
+    drop, address = start(lab, network, inbox, "receive", inbox, "--drain=1h")
+    with client.connect(address):
+        drop.signal(signal.SIGTERM)
+        assert drop.wait() == 0
+
+
+def test_a_second_signal_cuts_an_upload_and_leaves_its_note(lab, network, client, inbox):
+    drop, stream = begin_tip(lab, network, client, inbox)
+    drop.signal(signal.SIGTERM)
+    eventually(lambda: "stopping" in drop.status()["trouble"])
+    drop.signal(signal.SIGINT)
+    assert drop.wait() == 0
+    assert b"Received" not in finish_tip(stream)
+    assert sorted(name[9:] for name in os.listdir(inbox)) == ["INCOMPLETE.txt", "message.txt"]
