@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "base/log.h"
+#include "base/troubles.h"
 #include "cli/commands.h"
 #include "config/bandwidth.h"
 #include "crypto/address.h"
@@ -15,7 +16,6 @@
 #include "daemon/serve_control.h"
 #include "daemon/sleep.h"
 #include "drop/inbox.h"
-#include "drop/room.h"
 #include "drop/server.h"
 #include "drop/shared_files.h"
 
@@ -27,6 +27,8 @@ constexpr Duration kRedrawEvery = 250ms;
 constexpr Duration kLookEvery = 250ms;
 // For what has been written but has not yet reached the visitor.
 constexpr Duration kLastAnswers = 2s;
+
+constexpr auto kNoRoom = "an upload was refused for lack of room; make some, or lower max-size";
 
 // On a terminal alone. It leaves the cursor at the line's start, so any other line replaces it.
 class ProgressLine {
@@ -80,7 +82,7 @@ class Stopping {
 // Unless the address is kept, the key is never stored. The guards always are, since new ones at
 // each start would soon include a hostile one.
 int serve_site(const Arguments& arguments, const std::string& role, const drop::Progress& progress,
-               Duration drain, const std::function<drop::Server::Site(Daemon&)>& make_site) {
+               Duration drain, const std::function<drop::Server::Site(Daemon&)>& make_site, const std::function<void(Json&)>& complete_status) {
   const bool lasting = arguments.flag("keep-address");
   for (const char* ending : {".key", ".signing"}) {
     if (!lasting && exists(service_file(arguments["state"].path(), role, ending))) {
@@ -125,7 +127,11 @@ int serve_site(const Arguments& arguments, const std::string& role, const drop::
   Stopping stopping(host, progress, drain);
   daemon.drain = std::ref(stopping);
   daemon.longest_drain = [drain] { return drain; };
-  return daemon.run([&] { return host.status(); });
+  return daemon.run([&] {
+ Json status = host.status();
+ complete_status(status);
+ return status;
+ });
 }
 
 int share(const Arguments& arguments) {
@@ -138,7 +144,7 @@ int share(const Arguments& arguments) {
       arguments["state"].fail("must be outside what is shared, or visitors could read your guards");
     }
     return std::ref(files);
-  });
+  }, [](Json& /*status*/) {});
 }
 
 int receive(const Arguments& arguments) {
@@ -150,16 +156,24 @@ int receive(const Arguments& arguments) {
   }
   drop::Progress progress;
   const Duration drain = arguments["drain"].duration();
-  return serve_site(arguments, "receive", progress, drain, [&](Daemon& daemon) {
-    daemon.watch_disk([folder] { drop::check_folder(folder); });
-    const auto print = [&daemon](const Path& path) { daemon.print(path.string()); };
-    // A log would keep the time of a source's visit after the tip has been erased.
-    const auto show = [](std::string_view why) {
-      if (isatty(STDERR_FILENO) != 0) log::warning("{}", why);
-    };
-    drop::Inbox inbox{folder, arguments["title"].text(), most_bytes, progress, print, show};
+  // A log would keep the time of a source's visit after the tip has been erased.
+  const auto show = [](std::string_view why) {
+    if (isatty(STDERR_FILENO) != 0) log::warning("{}", why);
+  };
+  drop::Inbox inbox{folder, arguments["title"].text(), most_bytes, progress, {}, show};
+  const auto make_site = [&](Daemon& daemon) {
+    inbox.on_received = [&daemon](const Path& path) { daemon.print(path.string()); };
     inbox.tidy();
+    daemon.watch_disk([inbox] { inbox.check(); });
+    daemon.troubles = [all = daemon.troubles] {
+      std::set<std::string> logged = all();
+      logged.erase(kNoRoom);
+      return logged;
+    };
     return inbox;
+  };
+  return serve_site(arguments, "receive", progress, drain, make_site, [&](Json& status) {
+    if (*inbox.refused > 0) add_trouble(status, kNoRoom);
   });
 }
 

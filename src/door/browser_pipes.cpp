@@ -16,6 +16,8 @@ constexpr unsigned kSwitchingProtocols = 101;
 constexpr std::uint8_t kTlsHandshake = 22;
 // Enough to fill any record that was cut, which then fails its check. It begins no valid one.
 constexpr std::size_t kFalseRecord = (std::size_t{18} << 10) + 5;
+// What an alert, or HTTP/2's acknowledgements, come to. A response is longer.
+constexpr std::size_t kLongestAside = 100;
 
 // Each `take` stops at the end of a stage.
 void follow(HttpMessage& message, ByteSpan bytes) {
@@ -32,8 +34,7 @@ class BrowserPipes::Watched final : public Pipe {
   ~Watched() override {
     if (std::holds_alternative<Finished>(state_)) return;
     if (const auto* tunnel = std::get_if<Tunnel>(&state_)) {
-      if (tunnel->first_byte != kTlsHandshake) return;
-      if (say(std::string(kFalseRecord, '\xff'))) owner_.close(std::move(browser_), true);
+      if (spoil(*tunnel)) owner_.close(std::move(browser_), true);
       return;
     }
     const bool is_clean = conclude();
@@ -49,8 +50,8 @@ class BrowserPipes::Watched final : public Pipe {
     if (std::holds_alternative<Idle>(state_)) state_.emplace<Exchange>();
     if (auto* exchange = std::get_if<Exchange>(&state_))
       follow(exchange->request, into.first(got.size));
-    if (auto* tunnel = std::get_if<Tunnel>(&state_); tunnel && !tunnel->first_byte)
-      tunnel->first_byte = into[0];
+    if (auto* tunnel = std::get_if<Tunnel>(&state_))
+      *tunnel = {tunnel->first_byte.value_or(into[0])};
     return got;
   }
 
@@ -59,13 +60,17 @@ class BrowserPipes::Watched final : public Pipe {
     if (exchange != nullptr && !exchange->is_answered) return write_head(*exchange, bytes);
     const Transfer put = browser_->write(bytes);
     if (exchange != nullptr) follow(*exchange->response, bytes.first(put.size));
+    if (auto* tunnel = std::get_if<Tunnel>(&state_)) tunnel->answered += put.size;
     return put;
   }
 
   void shut_down_writing() override {
     if (auto* exchange = std::get_if<Exchange>(&state_); exchange && exchange->is_answered)
       exchange->response->take_end();
-    if (!std::holds_alternative<Tunnel>(state_) && conclude()) state_.emplace<Concluded>();
+    // A server's worker that dies ends cleanly too. But a response may run up to the end.
+    const auto* tunnel = std::get_if<Tunnel>(&state_);
+    if (tunnel != nullptr ? tunnel->answered <= kLongestAside && spoil(*tunnel) : conclude())
+      state_.emplace<Concluded>();
     browser_->shut_down_writing();
   }
   void finish() override {
@@ -100,6 +105,8 @@ class BrowserPipes::Watched final : public Pipe {
   };
   struct Tunnel {
     std::optional<std::uint8_t> first_byte;
+    // Since the browser last sent anything.
+    std::size_t answered = 0;
   };
   // The browser has all that it will get.
   struct Concluded {};
@@ -149,6 +156,11 @@ class BrowserPipes::Watched final : public Pipe {
     const bool may_be_whole = request.stage() >= Stage::kComplete;
     return exchange->last_piece == 0 &&
            say((may_be_whole ? in_doubt_response : incomplete_response)(request.method()));
+  }
+
+  // A browser repeats no request after an error of TLS.
+  bool spoil(const Tunnel& tunnel) {
+    return tunnel.first_byte == kTlsHandshake && say(std::string(kFalseRecord, '\xff'));
   }
 
   bool say(std::string_view text) { return browser_->write(bytes_of(text)).size == text.size(); }

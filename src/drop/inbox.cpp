@@ -125,15 +125,17 @@ class Upload {
   }
 
   // So that what was kept does not pass for the whole tip.
-  void note_cut() const try {
+  void note_cut() try {
+    store_spares();
     if (rows_.empty() || tag_.empty()) return;
-    inbox_.kept->once(mark_of_note(), [this] { return write_cut_note(inbox_, tag_); });
+    inbox_.kept->once(mark_of_note(), [this] { return write_cut_note(inbox_, tag_); }, began_);
   } catch (const Error& error) {
     inbox_.on_failed(error.what());
   }
 
   // The files that are whole, under the names that were given: another would show what is there.
   std::string table() const { return rows_.empty() ? "" : "<table>\n" + rows_ + "</table>\n"; }
+  std::uint64_t unkept_bytes() const { return bytes_ - std::min(bytes_, kept_bytes_); }
   bool in_a_file() const { return file_ || !unsettled_.empty(); }
 
  private:
@@ -149,7 +151,7 @@ class Upload {
     return hash("note of a tip", {bytes_of(form_ticket_), bytes_of(tag_)});
   }
   static Refusal malformed() {
-    return {400, "The upload was damaged", "Use the form, or send a file with PUT."};
+    return {400, "The upload was damaged", "If a file has changed since you chose it, choose it again. A program must send a form, or use PUT."};
   }
   // Either would be stored as if it were the whole file.
   static void check_whole(const HttpMessage& request) {
@@ -227,9 +229,10 @@ class Upload {
       exchange_.pause(100ms);
     }
     settle();
+    store_spares();
   }
   void settle() {
-    for (const Part& part : std::exchange(unsettled_, {})) keep(part);
+    for (Part& part : std::exchange(unsettled_, {})) keep(std::move(part));
   }
   void keep_message(std::string_view message) {
     if (trimmed(message).empty()) return;
@@ -252,18 +255,30 @@ class Upload {
     return {std::move(file_), std::move(name), std::move(shown),
             mark_ ? std::optional(mark_->finish()) : std::nullopt};
   }
-  void keep(const Part& part) {
-    const auto give_name = [&] {
+  // False if an earlier try has left the same in the inbox.
+  bool give_name(const Part& part) const {
+    const auto store = [&] {
       Path path = part.file->keep(part.name);
       inbox_.on_received(path);
       return path;
     };
-    if (part.mark) {
-      inbox_.kept->once(*part.mark, give_name);
-    } else {
-      give_name();
-    }
+    if (part.mark) return inbox_.kept->once(*part.mark, store);
+    store();
+    return true;
+  }
+  void keep(Part part) {
+    const bool is_new = give_name(part);
     rows_ += fmt::format("<tr><td>{}<td>{}\n", escaped(part.shown), format_size(part.file->size()));
+    if (is_new) {
+      kept_bytes_ += part.file->size();
+      return;
+    }
+    if (spares_.size() >= kMostOpen) part.file->set_aside();
+    spares_.push_back(std::move(part));
+  }
+  // The earlier try's may have been deleted since, as the fragment of a cut tip.
+  void store_spares() {
+    for (const Part& part : std::exchange(spares_, {})) give_name(part);
   }
 
   const Inbox& inbox_;
@@ -271,10 +286,13 @@ class Upload {
   // See kTicketPath. Both are empty unless the request came from the form.
   const std::string ticket_;
   const std::string form_ticket_;
+  const KeptParts::Clock::time_point began_ = KeptParts::Clock::now();
   std::optional<Progress::Transfer> transfer_;
   std::optional<Arrival> arrival_;
   std::unique_ptr<IncomingFile> file_;
   std::vector<Part> unsettled_;
+  // Those that were in the inbox already.
+  std::vector<Part> spares_;
   // How many its page had asked when the last of those came.
   std::uint64_t questions_ = 0;
   std::optional<KeptParts::Mark> mark_;
@@ -285,6 +303,7 @@ class Upload {
   // Goes before the names of a message and the files that follow it, to show that they are one tip.
   std::string tag_;
   std::uint64_t bytes_ = 0;
+  std::uint64_t kept_bytes_ = 0;
   std::size_t count_ = 0;
   std::string rows_;
 };
@@ -301,6 +320,7 @@ void receive(const Inbox& inbox, Exchange& exchange) {
   } catch (const Refusal& why) {
     refusal = why;
   } catch (const DiskFull& error) {
+    *inbox.refused = upload->unkept_bytes();
     inbox.on_failed(error.what());
     refusal = {507, "The upload could not be stored", "The receiver has no room for it now."};
   } catch (const std::runtime_error& error) {
@@ -318,6 +338,17 @@ void receive(const Inbox& inbox, Exchange& exchange) {
 }
 
 }  // namespace
+
+void Inbox::check() const {
+  check_folder(folder);
+  std::uint64_t size = *refused;
+  try {
+    check_room_for_bytes(open_inbox(folder).get(), size);
+  } catch (const DiskFull&) {
+    return;
+  }
+  refused->compare_exchange_strong(size, 0);
+}
 
 void Inbox::tidy() const try {
   Arrival::sweep(folder, [this](const std::string& tag) { write_cut_note(*this, tag); });

@@ -30,20 +30,21 @@ std::shared_ptr<KeptParts::Entry> KeptParts::entry_of(const Digest& part) {
 }
 
 // A file that has left the inbox may have been deleted, and a second copy is better than none.
-void KeptParts::once(const Digest& part, const std::function<Path()>& store) {
+bool KeptParts::once(const Digest& part, const std::function<Path()>& store, Clock::time_point began) {
   const std::shared_ptr<Entry> entry = entry_of(part);
   const std::lock_guard turn(entry->mutex);
   std::error_code gone;
   const auto written = last_write_time(entry->file, gone);
-  if (entry->forbidden || (!gone && written == entry->written)) return;
+  if (began <= entry->forbidden || (!gone && written == entry->written)) return false;
   entry->file = store();
   entry->written = last_write_time(entry->file, gone);
+  return true;
 }
 
 void KeptParts::forbid(const Digest& part) {
   const std::shared_ptr<Entry> entry = entry_of(part);
   const std::lock_guard turn(entry->mutex);
-  entry->forbidden = true;
+  entry->forbidden = Clock::now();
 }
 
 }  // namespace lh::drop

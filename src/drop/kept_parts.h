@@ -18,6 +18,8 @@ namespace lh::drop {
 // restart: a repeat is then stored, under the same tag.
 class KeptParts {
  public:
+  using Clock = std::chrono::steady_clock;
+
   static constexpr std::size_t kMost = 16'384;
 
   // Stands for one part of one form. It says nothing to anybody who lacks the form's ticket.
@@ -32,9 +34,9 @@ class KeptParts {
   };
 
   // Runs `store`, unless the file that it last gave for that part is still there as it was. A twin
-  // that comes meanwhile waits.
-  void once(const Digest& part, const std::function<Path()>& store);
-  // That part is never stored from now on.
+  // that comes meanwhile waits. True if it ran.
+  bool once(const Digest& part, const std::function<Path()>& store, Clock::time_point began = Clock::time_point::max());
+  // That part is not stored for any try that `began` before now.
   void forbid(const Digest& part);
 
  private:
@@ -42,7 +44,7 @@ class KeptParts {
     std::mutex mutex;
     Path file;
     std::filesystem::file_time_type written;
-    bool forbidden = false;
+    Clock::time_point forbidden = Clock::time_point::min();
   };
 
   std::shared_ptr<Entry> entry_of(const Digest& part);

@@ -62,6 +62,10 @@ void check_folder(const Path& folder) {
   const FileDescriptor opened = open_inbox(folder);
   if (faccessat(opened.get(), ".", W_OK | X_OK, 0) != 0) fail_to("begin");
   check_room(opened.get(), kLongestMessage, kSpareFiles);
+  // A disk that has failed, or a quota, shows only at a write. A named file could be collected.
+  const FileDescriptor trial(openat(opened.get(), ".", O_WRONLY | O_TMPFILE | O_CLOEXEC, 0600));
+  if (trial ? write(trial.get(), "", 1) != 1 || fsync(trial.get()) != 0 : errno != EOPNOTSUPP)
+    fail_to("write");
 }
 
 }  // namespace lh::drop

@@ -19,7 +19,7 @@ FileDescriptor open_inbox(const Path& path);
 // These take any open file on the inbox's disk.
 void check_room_for_files(int file, std::uint64_t borrowed = 0);
 void check_room_for_bytes(int file, std::size_t bytes);
-// Throws unless a message could be stored there now. It writes nothing.
+// Throws unless a message could be stored there now.
 void check_folder(const Path& folder);
 
 }  // namespace lh::drop

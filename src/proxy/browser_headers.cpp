@@ -13,6 +13,8 @@ namespace {
 // The same everywhere, since a script can see it.
 constexpr std::string_view kSecureAlias = "lantern.";
 constexpr unsigned kOk = 200;
+constexpr unsigned kRequestTimeout = 408;
+constexpr unsigned kGatewayTimeout = 504;
 
 // Keeps the separators, and the space around each item.
 std::string with_items_changed(std::string_view list, std::string_view separators,
@@ -60,6 +62,7 @@ BrowserHeaders::BrowserHeaders(const Digest& secret, std::string_view host,
     is_page_in_firefox_ = request.header("accept").value_or("").starts_with("text/html");
     return;
   }
+  is_form_in_chromium_ = request.method() != "GET" && request.method() != "HEAD";
   host_alias_ = secret_alias(hash("cookie alias", {secret.bytes, bytes_of(lower_case(host))}));
   http_alias_ = secret_alias(hash("http cookie alias", {secret.bytes}));
 }
@@ -92,6 +95,10 @@ void BrowserHeaders::adapt_response(HttpMessage& response) const {
   if (is_page_in_firefox_ && response.status() == kOk &&
       is_download(response.header("content-type").value_or("")))
     call_attachment(response);
+}
+
+unsigned BrowserHeaders::status_of(const HttpMessage& response) const {
+  return is_form_in_chromium_ && response.status() == kRequestTimeout ? kGatewayTimeout : response.status();
 }
 
 std::string BrowserHeaders::adapted_cookie(const std::string& cookie) const {

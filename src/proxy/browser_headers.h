@@ -26,6 +26,8 @@ class BrowserHeaders {
   bool has_aliases() const { return !host_alias_.empty(); }
   void adapt_request(HttpMessage& request) const;
   void adapt_response(HttpMessage& response) const;
+  // Chromium takes a 408 for a stale connection, and sends even a form again on each that it has.
+  unsigned status_of(const HttpMessage& response) const;
 
  private:
   // What goes before the name of that NAME=VALUE, if anything.
@@ -37,6 +39,7 @@ class BrowserHeaders {
   std::string host_alias_;
   std::string http_alias_;
   bool is_page_in_firefox_ = false;
+  bool is_form_in_chromium_ = false;
 };
 
 }  // namespace lh

@@ -135,11 +135,12 @@ void HttpExchange::translate(ByteSpan rest) {
       append(to_application_, rest.first(used));
     } else if (response_.stage() != Stage::kHead) {
       if (browser) browser->adapt_response(response_);
+      const unsigned status = browser ? browser->status_of(response_) : response_.status();
       const Next next = after_response();
       websocket_ = next == Next::kWebSocket;
       if (next != Next::kKeepAlive) reuse_.keep = nullptr;
       append(to_application_,
-             bytes_of(fmt::format("HTTP/1.1 {} {}\r\n{}", response_.status(), response_.text(),
+             bytes_of(fmt::format("HTTP/1.1 {} {}\r\n{}", status, response_.text(),
                                   response_.forwarded_headers(next))));
     }
     rest = rest.subspan(used);

@@ -8,6 +8,8 @@
 
 **Fix.** A receiver gives back at least half of what is read, so a window shrinks by degrees. One that is short of memory still shrinks it at once, and so does a session from before `steady`, which must look like 0.4.1's.
 
+**Open.** With the reader's buffer fixed at 200 kB, downloads at 16, 50 and 150 kB/s now arrive. Where its kernel may grow that to 32 MB, it takes from the client only in steps of megabytes: 16 kB/s was cut, and 50 in one run of two. That buffer is another program's, and dialling nginx directly at 16 kB/s also failed once in three.
+
 **Cost.** Such a reader's buffer takes twice as long to shrink.
 
 **Test.** `FastLine.AReaderThatSlowsDownKeepsItsWriterGoing`, in both directions. It failed without the fix.

@@ -1,9 +1,11 @@
 """A tip that is cut, sent again, abandoned or turned away, and what its source is told."""
 
+import json
 import os
 import re
 import shutil
 import threading
+import time
 
 import pytest
 from drop.test_tips import post_head
@@ -70,6 +72,33 @@ def test_a_cut_tip_says_so_until_it_is_sent_again_and_is_then_one_tip(
     assert names_in(inbox) == ["first", "message.txt", "second"]
 
 
+def test_a_fragment_may_be_deleted_while_its_tip_is_sent_again(client, inbox, address):
+    form, body = new_form(client, address), body_of("a tip", first="1", second="2" * 999)
+    with client.connect(address) as stream:
+        stream.sendall(post_head(form, len(body)) + body[:-500])
+        eventually(lambda: names_in(inbox) == ["first", "message.txt"])
+    eventually(lambda: "INCOMPLETE.txt" in names_in(inbox))
+    with client.connect(address) as stream:
+        stream.sendall(post_head(form, len(body)) + body[:-500])
+        eventually(lambda: json.loads(client.get(address, form))["done"] == len(body) - 500)
+        time.sleep(1)
+        for file in inbox.glob("[!.]*"):
+            file.unlink()
+        stream.sendall(body[-500:])
+        assert b"Received" in read_all(stream)
+    assert names_in(inbox) == ["first", "message.txt", "second"]
+
+
+def test_a_second_tip_from_one_form_says_that_it_was_cut(client, inbox, address):
+    """Chromium's Back brings the same copy of the form again."""
+    form, body = new_form(client, address), body_of("more", first="1", second="2" * 999)
+    send(client, address, form, body_of("a tip"))
+    with client.connect(address) as stream:
+        stream.sendall(post_head(form, len(body)) + body[:-500])
+        eventually(lambda: "first" in names_in(inbox))
+    eventually(lambda: "INCOMPLETE.txt" in names_in(inbox), "the note", 30)
+
+
 def test_a_form_that_is_sent_twice_at_once_is_one_tip_and_another_form_is_another(
     client, inbox, address
 ):
@@ -84,6 +113,14 @@ def test_a_form_that_is_sent_twice_at_once_is_one_tip_and_another_form_is_anothe
     assert names_in(inbox) == ["leak", "leak (2)", "message.txt"]
     send(client, address, new_form(client, address), body)
     assert len(os.listdir(inbox)) == 5
+
+
+def test_a_form_that_lacks_its_end_is_told_to_choose_its_files_again(client, address):
+    """Firefox sends that for a file which has grown since it was chosen."""
+    body = body_of("a tip", notes="grown" * 9)[:-20]
+    with client.connect(address) as stream:
+        stream.sendall(post_head("/", len(body)) + body)
+        assert b"choose it again" in read_all(stream)
 
 
 def test_a_message_does_not_count_among_its_thousand_files(client, inbox, address):

@@ -5,6 +5,7 @@ import os
 import re
 import shutil
 import signal
+import time
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -103,6 +104,29 @@ def test_a_drop_that_can_take_no_tip_is_unhealthy(lab, network, client, inbox):
     eventually(lambda: daemon.status()["healthy"])
     (disk / "tips").rename(disk / "read")
     eventually(lambda: "cannot open the folder" in trouble())
+
+
+@needs_namespaces
+def test_a_drop_that_has_refused_a_file_is_unhealthy_until_it_has_room(lab, network, client, inbox):
+    mount = after(f"mount -t tmpfs -o size=270m tmpfs {inbox}")
+    daemon, address = start(lab, network, inbox, "receive", inbox, prefix=mount)
+    other, photo = Path(f"/proc/{daemon.pid}/root{inbox}/other"), lab.folder("source") / "photo"
+    other.write_bytes(bytes(11 << 20))
+    photo.write_bytes(bytes(5 << 20))
+    eventually(lambda: daemon.status()["healthy"])
+    assert status_of(client, address, "/", "-F", f"file=@{photo}") == 507
+    assert status_of(client, address, "/", "-F", "message=a tip") == 200
+    eventually(lambda: "lack of room" in daemon.status().get("trouble", ""))
+    time.sleep(11)
+    other.unlink()
+    eventually(lambda: daemon.status()["healthy"])
+    assert "room" not in daemon.log.read_text()
+
+
+def test_a_drop_whose_disk_fails_its_writes_is_unhealthy(lab, network, inbox):
+    broken = [*map(str, failing("openat", inbox, "error=EROFS:when=2+2")), "-D"]
+    daemon = lab.daemon("receive", inbox, "--network", network.file, prefix=broken)
+    eventually(lambda: "write an upload: Read-only" in daemon.status().get("trouble", ""))
 
 
 def test_a_drop_takes_its_tips_back_from_a_copy_and_keeps_them_from_a_standby(lab, network, inbox):

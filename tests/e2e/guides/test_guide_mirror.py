@@ -49,10 +49,12 @@ PAGES = {
 }
 DATA = json.dumps([f"{WWW}/story/{number}" for number in range(5000)])
 OTHERS = [f"{WWW}.uk/x", "//example.org-news.test/", f"https://archive.test/2020/{WWW}/story"]
+OTHERS += [f"https://social.test/share{key}={WWW}/" for key in ("?url", "?u", "?a=1&amp;url")]
+OTHERS += [OTHERS[2].replace("/", "\\/")]
 FILES = {
     "www.example.org/data.json": ("application/json", DATA),
     "www.example.org/data.bin": ("application/octet-stream", DATA),
-    "www.example.org/feed": ("text/xml", " ".join([WWW, *OTHERS])),
+    "www.example.org/feed": ("text/xml", " ".join([WWW, f"{WWW}:443", *OTHERS])),
 }
 IMAGES = {f"www.example.org/{name}.gif" for name in ("apex", "plain", "listed")}
 HEADERS = {
@@ -86,6 +88,9 @@ class OrdinarySite(BaseHTTPRequestHandler):
             headers["Content-Range"] = f"bytes {first}-{len(body) - 1}/{len(body)}"
             return self.answer(206, headers, body[first:])
         self.answer(200, headers, body)
+
+    def do_DELETE(self):
+        self.answer(303, {"Location": self.headers["To"]})
 
     def do_PUT(self):
         size = len(self.rfile.read(int(self.headers["Content-Length"])))
@@ -207,7 +212,13 @@ def test_a_resumed_download_is_whole_or_fails(lab, client, mirror, name):
 
 def test_links_to_other_sites_stay_as_they_are(client, mirror):
     links = client.get(mirror.address, "/feed").decode().split()
-    assert links == [f"http://{mirror.address}", *OTHERS]
+    assert links == [f"http://{mirror.address}"] * 2 + OTHERS
+
+
+@pytest.mark.parametrize("given, rest", [(":443/new", "/new"), ("#a", "#a")])
+def test_a_redirect_in_any_form_stays_on_the_mirror(client, mirror, given, rest):
+    head = client.get(mirror.address, "/", "-i", "-X", "DELETE", "-H", f"To: {WWW}{given}")
+    assert f"Location: http://{mirror.address}{rest}\r\n" in head.decode()
 
 
 def test_a_large_upload_and_a_large_head_pass(lab, client, mirror):

@@ -36,6 +36,17 @@ std::string sent(const BrowserHeaders& browser, const std::string& cookies) {
   return asked.header("cookie").value();
 }
 
+TEST(BrowserHeaders, ChromiumGetsNoAnswerToAFormThatItWouldRepeatItFor) {
+  const HttpMessage form =
+      message(HttpMessage::Kind::kRequest, "POST / HTTP/1.1\r\nUser-Agent: Chrome/156.0");
+  const auto response = [](const std::string& status) {
+    return message(HttpMessage::Kind::kResponse, "HTTP/1.1 " + status);
+  };
+  EXPECT_EQ(BrowserHeaders(Digest{}, "site", form).status_of(response("408 Late")), 504U);
+  EXPECT_EQ(BrowserHeaders(Digest{}, "site", form).status_of(response("409 No")), 409U);
+  EXPECT_EQ(chromium_at("site").status_of(response("408 Late")), 408U);
+}
+
 TEST(BrowserHeaders, RemovesOnlyTheUpgradeFromAPolicy) {
   EXPECT_EQ(received(chromium_at("a"), "content-security-policy",
                      "img-src 'self'; Upgrade-Insecure-Requests , upgrade-insecure-requests;"

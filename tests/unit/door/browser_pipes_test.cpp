@@ -192,6 +192,25 @@ TEST_F(BrowserPipesTest, ATunnelOfTlsEndsInAFalseRecord) {
   expect_clean_end();
 }
 
+TEST_F(BrowserPipesTest, SoDoesOneWhoseServerEndsWithNoAnswer) {
+  ask(kConnect);
+  answer(kEstablished);
+  ask("\x16\3\1");
+  answer(std::string(500, 'a'));
+  ask("a form");
+  pipe->shut_down_writing();
+  EXPECT_GT(browser.received.size(), kEstablished.size() + 500 + (16 << 10) + 256);
+}
+
+TEST_F(BrowserPipesTest, AnAnswerUnderTlsMayRunUpToTheEnd) {
+  ask(kConnect);
+  answer(kEstablished);
+  ask("\x16\3\1");
+  answer(std::string(500, 'a'));
+  pipe->shut_down_writing();
+  EXPECT_EQ(browser.received.size(), kEstablished.size() + 500);
+}
+
 TEST_F(BrowserPipesTest, AnyOtherTunnelGetsNothingButItsReset) {
   ask(kConnect);
   answer(kEstablished);

@@ -126,6 +126,17 @@ TEST_P(SlowReader, MayWriteWithoutEndWhileItGoesOnReading) {
   EXPECT_EQ(reader.received, size);
 }
 
+// A known issue: the promise is expected to fail. A kernel shows reading in steps like these.
+TEST_P(SlowReader, ThatAlsoWritesCanLoseTheLastBytes) {
+  crash();
+  for (int second = 1; second <= 300; ++second) {
+    reader.write(16'000);
+    if (second % 16 == 0) reader.read_only(128'000);
+    world.clock.advance(1s);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reader.received, size), "received");
+}
+
 TEST_P(SlowReader, ThatIsBlockedInAWriteIsReset) {
   writer.read_only(0);
   reader.write(kEndless);
