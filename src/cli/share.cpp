@@ -82,7 +82,8 @@ class Stopping {
 // Unless the address is kept, the key is never stored. The guards always are, since new ones at
 // each start would soon include a hostile one.
 int serve_site(const Arguments& arguments, const std::string& role, const drop::Progress& progress,
-               Duration drain, const std::function<drop::Server::Site(Daemon&)>& make_site, const std::function<void(Json&)>& complete_status) {
+               Duration drain, const std::function<drop::Server::Site(Daemon&)>& make_site,
+               const std::function<void(Json&)>& complete_status) {
   const bool lasting = arguments.flag("keep-address");
   for (const char* ending : {".key", ".signing"}) {
     if (!lasting && exists(service_file(arguments["state"].path(), role, ending))) {
@@ -128,10 +129,10 @@ int serve_site(const Arguments& arguments, const std::string& role, const drop::
   daemon.drain = std::ref(stopping);
   daemon.longest_drain = [drain] { return drain; };
   return daemon.run([&] {
- Json status = host.status();
- complete_status(status);
- return status;
- });
+    Json status = host.status();
+    complete_status(status);
+    return status;
+  });
 }
 
 int share(const Arguments& arguments) {
@@ -139,12 +140,16 @@ int share(const Arguments& arguments) {
   for (const Setting& path : arguments.all("path")) paths.push_back(path.path());
   drop::Progress progress;
   drop::SharedFiles files(paths, progress);
-  return serve_site(arguments, "share", progress, kLastAnswers, [&](Daemon& daemon) {
-    if (files.shows(daemon.state())) {
-      arguments["state"].fail("must be outside what is shared, or visitors could read your guards");
-    }
-    return std::ref(files);
-  }, [](Json& /*status*/) {});
+  return serve_site(
+      arguments, "share", progress, kLastAnswers,
+      [&](Daemon& daemon) {
+        if (files.shows(daemon.state())) {
+          arguments["state"].fail(
+              "must be outside what is shared, or visitors could read your guards");
+        }
+        return std::ref(files);
+      },
+      [](Json& /*status*/) {});
 }
 
 int receive(const Arguments& arguments) {

@@ -55,13 +55,15 @@ std::string ticket_in(const std::string& path) {
   return path.starts_with(kTicketPath) ? path.substr(kTicketPath.size()) : "";
 }
 
-// Only a message is sure to be plain text, so no file may have its form of name, even as a copy.
-std::string unlike_a_message(std::string name) {
-  constexpr std::string_view kMark = "-message";
-  for (std::size_t at = 0; (at = lower_case(name).find(kMark, at)) != std::string::npos; ++at) {
-    const std::string rest = lower_case(name.substr(at + kMark.size()));
-    if (rest == ".txt" || (rest.starts_with(" (") && rest.ends_with(").txt")))
-      name.insert(++at, "file_");
+// Only a message is sure to be plain text, and a note is deleted. So no file may have the form of
+// either's name, even as a copy.
+std::string unlike_ours(std::string name) {
+  for (const std::string_view mark : {"-message", "-incomplete"}) {
+    for (std::size_t at = 0; (at = lower_case(name).find(mark, at)) != std::string::npos; ++at) {
+      const std::string rest = lower_case(name.substr(at + mark.size()));
+      if (rest == ".txt" || (rest.starts_with(" (") && rest.ends_with(").txt")))
+        name.insert(++at, "file_");
+    }
   }
   return name;
 }
@@ -128,7 +130,8 @@ class Upload {
   void note_cut() try {
     store_spares();
     if (rows_.empty() || tag_.empty()) return;
-    inbox_.kept->once(mark_of_note(), [this] { return write_cut_note(inbox_, tag_); }, began_);
+    inbox_.kept->once(
+        mark_of_note(), [this] { return write_cut_note(inbox_, tag_); }, began_);
   } catch (const Error& error) {
     inbox_.on_failed(error.what());
   }
@@ -151,7 +154,9 @@ class Upload {
     return hash("note of a tip", {bytes_of(form_ticket_), bytes_of(tag_)});
   }
   static Refusal malformed() {
-    return {400, "The upload was damaged", "If a file has changed since you chose it, choose it again. A program must send a form, or use PUT."};
+    return {400, "The upload was damaged",
+            "If a file has changed since you chose it, choose it again. A program must send a "
+            "form, or use PUT."};
   }
   // Either would be stored as if it were the whole file.
   static void check_whole(const HttpMessage& request) {
@@ -212,7 +217,7 @@ class Upload {
   void end() {
     if (const auto message = std::exchange(message_, std::nullopt)) keep_message(*message);
     if (!file_) return;
-    unsettled_.push_back(finish(unlike_a_message(tag_ + name_), name_));
+    unsettled_.push_back(finish(unlike_ours(tag_ + name_), name_));
     questions_ = transfer_.value().questions();
     if (is_watched()) return settle();
     if (unsettled_.size() > kMostOpen) unsettled_.back().file->set_aside();

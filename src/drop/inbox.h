@@ -21,7 +21,8 @@ struct Inbox {
   std::function<void(std::string_view why)> on_failed;
   std::shared_ptr<KeptParts> kept = std::make_shared<KeptParts>();
   // How much had come of the last upload that found no room, until `check` has found some.
-  std::shared_ptr<std::atomic<std::uint64_t>> refused = std::make_shared<std::atomic<std::uint64_t>>();
+  std::shared_ptr<std::atomic<std::uint64_t>> refused =
+      std::make_shared<std::atomic<std::uint64_t>>();
 
   // Throws what keeps it from storing any tip. Any thread calls it.
   void check() const;

@@ -35,7 +35,8 @@ class KeptParts {
 
   // Runs `store`, unless the file that it last gave for that part is still there as it was. A twin
   // that comes meanwhile waits. True if it ran.
-  bool once(const Digest& part, const std::function<Path()>& store, Clock::time_point began = Clock::time_point::max());
+  bool once(const Digest& part, const std::function<Path()>& store,
+            Clock::time_point began = Clock::time_point::max());
   // That part is not stored for any try that `began` before now.
   void forbid(const Digest& part);
 

@@ -98,7 +98,8 @@ void BrowserHeaders::adapt_response(HttpMessage& response) const {
 }
 
 unsigned BrowserHeaders::status_of(const HttpMessage& response) const {
-  return is_form_in_chromium_ && response.status() == kRequestTimeout ? kGatewayTimeout : response.status();
+  return is_form_in_chromium_ && response.status() == kRequestTimeout ? kGatewayTimeout
+                                                                      : response.status();
 }
 
 std::string BrowserHeaders::adapted_cookie(const std::string& cookie) const {

@@ -139,9 +139,8 @@ void HttpExchange::translate(ByteSpan rest) {
       const Next next = after_response();
       websocket_ = next == Next::kWebSocket;
       if (next != Next::kKeepAlive) reuse_.keep = nullptr;
-      append(to_application_,
-             bytes_of(fmt::format("HTTP/1.1 {} {}\r\n{}", status, response_.text(),
-                                  response_.forwarded_headers(next))));
+      append(to_application_, bytes_of(fmt::format("HTTP/1.1 {} {}\r\n{}", status, response_.text(),
+                                                   response_.forwarded_headers(next))));
     }
     rest = rest.subspan(used);
     if (response_.stage() == Stage::kComplete && interim(response_)) {

@@ -123,6 +123,11 @@ def test_a_form_that_lacks_its_end_is_told_to_choose_its_files_again(client, add
         assert b"choose it again" in read_all(stream)
 
 
+def test_a_file_with_the_name_of_the_note_is_kept(client, inbox, address):
+    send(client, address, "/", body_of("a tip", **{"INCOMPLETE.txt": "a draft"}))
+    assert names_in(inbox) == ["file_INCOMPLETE.txt", "message.txt"]
+
+
 def test_a_message_does_not_count_among_its_thousand_files(client, inbox, address):
     send(client, address, "/", body_of("a tip", **{f"f{n}": "x" for n in range(1000)}))
     assert len(names_in(inbox)) == 1001
