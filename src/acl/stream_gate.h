@@ -18,6 +18,10 @@ class StreamGate {
   std::unique_ptr<Pipe> guard(std::unique_ptr<Pipe> pipe);
   // It may have opened.
   void review();
+  void open_by(std::function<bool()> is_open) {
+    is_open_ = std::move(is_open);
+    review();
+  }
 
   // Streams have waited for kPastResuming, or for that long again.
   Callback<> on_stuck;
@@ -28,7 +32,7 @@ class StreamGate {
   void start_limit();
 
   Scheduler& scheduler_;
-  const std::function<bool()> is_open_;
+  std::function<bool()> is_open_;
   // In the order of their making.
   std::map<std::uint64_t, Guarded*> waiting_;
   std::uint64_t made_ = 0;

@@ -319,7 +319,7 @@ Service& Host::install(StoredService found) {
   if (!entry.clients) entry.clients = store_for(found.config);
   // Whoever has the old keys knows its points, and may be among its siblings, so it starts afresh.
   if (entry.service && entry.service->identity().terms() != found.identity->terms()) {
-    entry.service->withdraw();
+    entry.service->end();
     entry.service.reset();
     on_service_changed(name);
   }
@@ -404,7 +404,7 @@ bool Host::remove(const std::string& name) {
   // It may have heard of a revocation just now.
   gone.mapped().clients->review();
   gone.mapped().clients->on_change = nullptr;
-  gone.mapped().service->withdraw();
+  gone.mapped().service->end();
   if (stores(gone.mapped().config) && gone.mapped().clients->settled()) {
     stored_clients_.erase(gone.key());
   }
@@ -450,7 +450,7 @@ void Host::await_drained(Time deadline, const Task& done) {
     const auto is_needed = [](const auto& named) {
       return named.second.service->has_visitors() || !named.second.service->handed_over();
     };
-    if (std::ranges::none_of(services_, is_needed)) return done();
+    if (std::ranges::none_of(services_, is_needed) && commons_.leftovers.empty()) return done();
     if (origin_.loop().now() < deadline) return await_drained(deadline, done);
     for (auto& [name, entry] : services_) entry.service->abort();
     drain_.start(kLastWords, done);

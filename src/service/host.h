@@ -64,7 +64,7 @@ class Host {
   void carry(const ServiceConfig& config, const Identity& identity) {
     install({.config = config, .identity = identity});
   }
-  // Resets its streams. False if there is none of that name.
+  // Resets its streams, behind the bytes that had arrived. False if there is none of that name.
   bool remove(const std::string& name);
   // See Sessions::bar_all.
   void bar_all(const std::string& name) {

@@ -48,7 +48,6 @@ Service::Service(HostCommons& commons, const Identity& identity, const ServiceCo
       identity_(identity),
       membership_(new_instance(commons, identity.key()), config, std::move(clients)),
       siblings_(origin_, upkeep_.publishers, couriers_, upkeep_.watch, identity_, membership_),
-      sessions_(origin_.loop(), origin_.workers(), origin_.random(), commons.sessions),
       reception_(origin_, identity.key(), sessions_),
       network_(origin_, colour_of(identity.key())),
       points_(point_context(), most_points(config.clients)),
@@ -57,6 +56,7 @@ Service::Service(HostCommons& commons, const Identity& identity, const ServiceCo
   membership_.is_own_loop = std::bind_front(&LoopCommons::has_instance, &loops());
   admitted_ = membership_.readers();
   sessions_.set_clients(admitted_);
+  commons_.leftovers.set_clients(key(), admitted_);
   membership_.further_loops = std::bind_front(further_loops, commons.host_id, key());
   membership_.owes_news = [this] { return loops().owes_news.load(); };
   siblings_.is_lent = [this] { return loops().lent.load(); };
@@ -73,8 +73,8 @@ Service::Service(HostCommons& commons, const Identity& identity, const ServiceCo
   };
   sessions_.on_health = [this] { follow_health(); };
   sessions_.could_yield = [this] { return is_well_elsewhere(key(), membership_, commons_); };
-  sessions_.guard = std::bind_front(&StreamGate::guard, &gate_);
-  gate_.on_stuck = [this] { sessions_.abort(); };
+  sessions_.guard = std::bind_front(&StreamGate::guard, gate_.get());
+  gate_->on_stuck = [this] { sessions_.abort(); };
   reception_.duty = [this] { return duty(); };
   reception_.answer_knock = [this](PointKey& point, ByteSpan sealed) {
     const auto remember = [&](const Digest& knock, Period period) {
@@ -100,6 +100,14 @@ void Service::shut() {
   points_.close();
   sessions_.set_closed(true);
   sessions_.abort();
+}
+
+void Service::end() {
+  points_.withdraw();
+  const bool has_list = membership_.record().has_list();
+  // Another host may have revoked a client, or may do so, and nothing would be left to ask it.
+  if (has_list && membership_.has_other_hosts()) return;
+  commons_.leftovers.take(key(), gate_, shared_sessions_, has_list);
 }
 
 void Service::hold_back(bool held) {
@@ -225,7 +233,7 @@ bool Service::is_caught_up() {
   if (!loops().lent ||
       loops().caught_up_at.load() > origin_.loop().now() - LoopCommons::kLongestBacklog)
     return true;
-  if (!catching_up_.running()) catching_up_.start(kBacklogPoll, [this] { gate_.review(); });
+  if (!catching_up_.running()) catching_up_.start(kBacklogPoll, [this] { gate_->review(); });
   return false;
 }
 
@@ -240,7 +248,7 @@ void Service::follow_membership() {
   if (!has_met_other_host_) has_met_other_host_ = is_alive_elsewhere(key(), membership_, commons_);
   follow_role();
   reception_.review_held();
-  gate_.review();
+  gate_->review();
   const Membership::Sibling* leader = membership_.leader();
   if (leader != nullptr && leader->confirmed == membership_.edition()) points_.note_published();
   const std::uint64_t version = membership_.record().version();
@@ -291,6 +299,7 @@ void Service::follow_readers() {
   if (now == admitted_) return;
   if (shuts_out(std::exchange(admitted_, now), now)) points_.renew();
   sessions_.set_clients(now);
+  commons_.leftovers.set_clients(key(), now);
 }
 
 void Service::update_descriptor() {
@@ -406,7 +415,7 @@ void Service::drain() {
   membership_.set_fitness(wire::Fitness::kLeaving);
   reception_.stop();
   points_.set_frozen(true);
-  withdraw();
+  points_.withdraw();
   follow_role();
   siblings_.review_soon();
 }

@@ -9,6 +9,7 @@
 #include "intro/seat_points.h"
 #include "keys/identity.h"
 #include "replica/siblings.h"
+#include "service/leftovers.h"
 #include "service/proof_keys.h"
 #include "service/reception.h"
 #include "service/resumption.h"
@@ -57,6 +58,7 @@ struct HostCommons {
   // Empty if nothing is stored.
   Path state;
   SavedServices saved{origin.loop(), state, host_id};
+  Leftovers leftovers{origin.loop(), *sessions.servers.commons};
 };
 
 // The machine's, until the network has confirmed its own.
@@ -77,7 +79,8 @@ struct RevocationReach {
   std::optional<std::string> doubt_of_allow() const;
 };
 
-// One address: its points, descriptor and sessions. Destroying it resets its streams.
+// One address: its points, descriptor and sessions. Destroying it drops what its streams hold,
+// unless `end` came first.
 class Service {
  public:
   Service(HostCommons& commons, const Identity& identity, const ServiceConfig& config,
@@ -98,8 +101,9 @@ class Service {
   void note_replaced(std::uint32_t start) { membership_.note_replaced(start); }
   void set_trial(Membership::Trial trial);
   void renew_points() { points_.renew(); }
-  // Tells its points that it is ending.
-  void withdraw() { points_.withdraw(); }
+  // Tells its points and visitors that it is over, and leaves what has arrived for its backends to
+  // the host. Destroy it next.
+  void end();
   void roster_changed() { points_.review_soon(); }
   Sessions& sessions() { return sessions_; }
   const Membership& membership() const { return membership_; }
@@ -211,9 +215,13 @@ class Service {
   Membership membership_;
   SeatCouriers couriers_{origin_.loop(), [this] { return origin_.courier(colour_of(key())); }};
   Siblings siblings_;
-  StreamGate gate_{origin_.loop(), [this] { return is_list_fresh() && is_caught_up(); }};
   ProofKeys proof_keys_;
-  Sessions sessions_;
+  // These two can outlast it: see Leftovers.
+  const std::shared_ptr<StreamGate> gate_ = std::make_shared<StreamGate>(
+      origin_.loop(), [this] { return is_list_fresh() && is_caught_up(); });
+  const std::shared_ptr<Sessions> shared_sessions_ = std::make_shared<Sessions>(
+      origin_.loop(), origin_.workers(), origin_.random(), commons_.sessions);
+  Sessions& sessions_ = *shared_sessions_;
   Reception reception_;
   OriginNetwork network_;
   PointSet points_;

@@ -352,6 +352,12 @@ void Sessions::abort() {
   for (auto& [id, session] : sessions_) session.tunnel->end();
 }
 
+void Sessions::leave_service() {
+  abort();
+  offers_.clear();
+  keys_for = [](Period /*period*/) { return nullptr; };
+}
+
 // A client that has not left when its request could have come is not waited for.
 void Sessions::close(Entry& session) {
   session.closing = true;

@@ -108,6 +108,8 @@ class Sessions {
   void set_way_back(std::vector<wire::ListedPoint> points);
   // Ends every session now. A backend still gets what has come for it, and then a reset.
   void abort();
+  // The same for good. Of its handlers only `guard` and `on_empty` are called again.
+  void leave_service();
   // Ends every session, as if its client were revoked, and allows no more.
   void bar_all();
 

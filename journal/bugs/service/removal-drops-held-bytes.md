@@ -4,8 +4,21 @@
 
 **How it showed.** A visitor had sent 200 kB and ended its stream. After `service remove`, the slow backend got 5,672 bytes.
 
-**Cause, as read.** A host that stops waits for its backends to read, until its drain's deadline. A removal does not. See [how a session ends](../../one-way-to-end.md).
+**Cause.** A host that stops waits for its backends to read, until its drain's deadline. A removal does not. See [how a session ends](../../one-way-to-end.md).
 
-**Open.** No attempt has been made yet.
+**Fix.** A service that ends hands its sessions to the host's `Leftovers`. They say goodbye at once, and each lasts until its backends have read or closed. A host that stops waits for them too.
+The same now holds where a `reload` brings later keys, and for a public service in a process that a `restart` has left draining.
 
-**Test.** `test_open_removal.py::test_removing_a_service_drops_no_byte_that_had_arrived` is expected to fail.
+A revocation still wins. If the service is added again, its list applies to the leftovers.
+
+| Option | Why not |
+|---|---|
+| Drain the service, as a host that stops does | It would go on publishing and answering for as long as a backend did not read. A removed service must vanish |
+| Put all the bytes into the kernel, and close | The kernel gives up on a closed socket whose reader has paused, and a reset discards them |
+
+These were reasoned, and not built.
+
+**What is left, on purpose.** A service with a list of clients still drops the bytes if it has other hosts, or if its process has been replaced. Nothing would be left to hear of a revocation there,
+and an operator whose `revoke` was unconfirmed may remove the service for that very reason.
+
+**Test.** `test_removal.py`.
