@@ -13,6 +13,8 @@ namespace lh {
 namespace {
 
 constexpr std::size_t kLongestRequest = std::size_t{64} << 10;
+// Or one for every two files, if that is more. A door takes two, so some are always left for
+// asking.
 constexpr std::size_t kMostConnections = 1024;
 constexpr std::size_t kMostWaiting = 64;
 // Of events that a connection has not read. It is then closed, so that it cannot miss one unawares.
@@ -76,7 +78,14 @@ class ControlConnection : public std::enable_shared_from_this<ControlConnection>
   bool listens() const { return listens_; }
   void announce(const Json& event) {
     if (!listens_) return;
-    if (output_.size() < kMostUnread) return say(event);
+    // Its reader has had no chance at what has come since the last step, however much that is.
+    if (output_.size() < kMostUnread + largest_batch_) {
+      const std::size_t before = output_.size();
+      say(event);
+      batch_ += output_.size() - before;
+      largest_batch_ = std::max(largest_batch_, batch_);
+      return;
+    }
     listens_ = false;
     refuse("usage", "too many events were left unread");
   }
@@ -101,6 +110,8 @@ class ControlConnection : public std::enable_shared_from_this<ControlConnection>
   void step() {
     stepped_ = ++server_.steps_;
     done_.clear();
+    batch_ = 0;
+    if (output_.empty()) largest_batch_ = 0;
     if (!output_.empty() && !write()) return;
     const bool in_order = !waiting_.empty() && waiting_.rbegin()->second.id.is_null();
     if (in_order || waiting_.size() >= kMostWaiting) return;
@@ -175,6 +186,9 @@ class ControlConnection : public std::enable_shared_from_this<ControlConnection>
   Timer next_;
   std::string input_;
   std::string output_;
+  // Bytes of events: since the last step, and the most between two steps since all was written.
+  std::size_t batch_ = 0;
+  std::size_t largest_batch_ = 0;
   // ControlServer::steps at its last step, and at the last that found nothing to read.
   std::uint64_t stepped_ = ++server_.steps_;
   std::uint64_t drained_ = 0;
@@ -306,8 +320,8 @@ void ControlServer::close() {
 
 void ControlServer::accept(std::unique_ptr<Socket> socket) {
   const auto connection = std::make_shared<ControlConnection>(*this, std::move(socket));
-  if (connections_.size() >= kMostConnections) {
-    connection->refuse("busy", "the daemon has too many control connections");
+  if (connections_.size() >= std::max(kMostConnections, loop_.open_file_limit() / 2)) {
+    connection->refuse("failed", "the daemon has too many control connections");
   }
   connections_[connection.get()] = connection;
 }

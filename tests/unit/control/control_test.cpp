@@ -73,6 +73,23 @@ TEST_F(Control, OneThatHearsOutReadsOnWhileItsAnswersAreUnread) {
   EXPECT_EQ(heard, 3);
 }
 
+TEST_F(Control, AListenerIsClosedForWhatItLeavesUnreadAndNotForOneLargeBatch) {
+  std::unique_ptr<Socket> listener;
+  listener = Socket::connect(loop, control_socket(state.path()), [&](std::error_code /*error*/) {
+    listener->write(bytes_of(json_line({{"command", "events"}}) + "\n"));
+  });
+  run_until([&] { return server.has_listeners(); });
+  const auto announce = [&](int kilobytes) {
+    for (int i = 0; i < kilobytes; ++i) server.announce({{"text", std::string(1000, 'a')}});
+    loop.run_ready();
+  };
+  announce(5000);
+  announce(500);
+  EXPECT_TRUE(server.has_listeners());
+  for (int i = 0; i < 20; ++i) announce(100);
+  EXPECT_FALSE(server.has_listeners());
+}
+
 TEST_F(Control, HangingUpCancelsTheWork) {
   std::weak_ptr<void> watched;
   bool hung_up = false;
