@@ -9,6 +9,9 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include <fstream>
+
+#include "base/random.h"
 #include "linux/congestion_control.h"
 #include "linux/local_readers.h"
 #include "linux/raw_address.h"
@@ -84,6 +87,19 @@ void keep_packets_small(int opened, const SocketAddress& address, const RawAddre
   set_option(opened, IPPROTO_TCP, TCP_MAXSEG, kSafeSegment);
 }
 
+// The kernel chooses no port that is in TIME-WAIT with that peer, but accepts one that is asked
+// for: TCP's timestamps keep the two connections apart. So this asks for one. The kernel then gives
+// that port to no other program either, so only the last quarter of its range is used.
+bool bind_to_any_used_port(int opened, const Endpoint& peer) {
+  std::uint16_t first = 0;
+  std::uint16_t last = 0;
+  std::ifstream("/proc/sys/net/ipv4/ip_local_port_range") >> first >> last;
+  if (first == 0 || last < first) return false;
+  Endpoint source = Endpoint::parse(peer.is_v4() ? "0.0.0.0:1" : "[::]:1").value();
+  source.port = static_cast<std::uint16_t>(last - Random().below(((last - first) / 4) + 1));
+  return RawAddress(source).apply(bind, opened);
+}
+
 std::optional<std::error_code> begin(int opened, const SocketAddress& address,
                                      const RawAddress& raw, Dialling::Close close,
                                      const std::optional<Endpoint>& source) {
@@ -99,7 +115,15 @@ std::optional<std::error_code> begin(int opened, const SocketAddress& address,
     set_option(opened, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
     if (!RawAddress(*source).apply(bind, opened)) return last_error();
   }
+  const Endpoint* peer = std::get_if<Endpoint>(&address);
+  const bool reuses_ports = close == Dialling::Close::kWithReset && peer != nullptr && !source;
+  if (reuses_ports) set_option(opened, SOL_SOCKET, SO_REUSEADDR, 1);
   if (raw.apply(::connect, opened)) return std::error_code();
+  if (errno == EADDRNOTAVAIL && reuses_ports) {
+    if (!bind_to_any_used_port(opened, *peer))
+      return std::make_error_code(std::errc::address_not_available);
+    if (raw.apply(::connect, opened)) return std::error_code();
+  }
   return errno == EINPROGRESS ? std::nullopt : std::optional(last_error());
 }
 

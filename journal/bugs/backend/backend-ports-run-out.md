@@ -1,4 +1,4 @@
-# One visitor can use up the source ports to a backend (open)
+# One visitor can use up the source ports to a backend
 
 **Found by** a model tester.
 
@@ -6,7 +6,7 @@
 
 **Cause.** All dials to such a backend have one source address, and `EADDRNOTAVAIL` is only waited out. On loopback each session has an address of its own, and the kernel reuses ports.
 
-**Not fixed,** for lack of time. A small program tried three ways to dial, with 20 ports and 200 connections:
+A small program tried three ways to dial, with 20 ports and 200 connections:
 
 | The dialler sets `SO_REUSEADDR`, and | Connections made |
 |---|---|
@@ -14,6 +14,10 @@
 | Then binds to port 0 | None: `EADDRINUSE` |
 | Then binds to a port of its own choice | All |
 
-So the host could choose its ports once the kernel has none. That was not built. It must know the machine's range, and rests on TCP timestamps. By the kernel's manual, `net.ipv4.tcp_tw_reuse = 1` frees such ports too; that was not tried.
+**Fix.** So once the kernel has no port left, the host draws one from the last quarter of the kernel's range, and asks for that. If it is in use, the dial waits and draws again, as it did for any shortage.
 
-**Test.** `test_distant_backends.py::test_one_visitors_short_connections_leave_a_source_port_for_another` is an expected failure.
+A first version drew from the whole range. But Linux chooses no port that anybody has asked for, whatever the peer, so in time the whole machine would have had none, even for its guards.
+
+**Cost.** It rests on TCP's timestamps. With a backend that has them off, the ports still run out.
+
+**Test.** `test_distant_backends.py::test_one_visitors_short_connections_leave_a_source_port_for_another`.

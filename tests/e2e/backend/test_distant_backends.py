@@ -13,7 +13,6 @@ from pathlib import Path
 
 import pytest
 from harness import Host, SocksError, eventually, read_all, read_exactly
-from harness.known import known_issue, promised
 from harness.replicas import service_of, serving
 from harness.servers import running
 
@@ -110,7 +109,6 @@ def test_a_distant_backend_with_room_takes_a_whole_crowd(lab):
     assert not errors
 
 
-@known_issue
 def test_one_visitors_short_connections_leave_a_source_port_for_another(lab):
     _, backend = start_far_away(lab, CLOSES_LAST)
     network = lab.network(relays=12, authorities=1)
@@ -131,8 +129,7 @@ def test_one_visitors_short_connections_leave_a_source_port_for_another(lab):
         is_served("heavy")
     # The test's own ports are on loopback, where the kernel frees them after a second.
     time.sleep(3)
-    with promised():
-        assert is_served("other")
+    assert is_served("other")
 
 
 def test_one_sessions_queue_keeps_no_other_visitor_waiting(lab):
