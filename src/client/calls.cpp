@@ -33,11 +33,19 @@ void Calls::place(Call& call) {
   const Visitor& visitor = call.destination_.visitor;
   const auto known = current_.find(visitor);
   const bool usable = known != current_.end() && known->second->contact.takes_calls();
-  if (!usable && active_.size() >= kMostContacts) return refuse(Call::Event::kClientFull);
+  const bool is_active = usable && known->second->home == &active_;
+  auto room = is_active ? known->second->room : take_room(visitor.service);
+  if (!room && !usable) return refuse(Call::Event::kClientFull);
   const auto entry = usable ? known->second : open_contact(visitor);
+  entry->room = std::move(room);
   entry->expiry.stop();
   move(entry, active_);
   entry->contact.add(call);
+}
+
+std::shared_ptr<void> Calls::take_room(const ServiceKey& service) {
+  const std::size_t left = kMostContacts - std::min(kMostContacts, active_.size());
+  return last_.take(to_hex(service.bytes), left, kMostContacts);
 }
 
 Calls::Entries::iterator Calls::open_contact(const Visitor& visitor) {
@@ -62,6 +70,7 @@ void Calls::rest(Entries::iterator entry) {
   const bool once = !contact.reused() && contact.visitor().identity != Digest{};
   Entries& queue = once ? idle_used_once_ : idle_;
   move(entry, queue);
+  entry->room.reset();
   // Spread out, so that the moment a session closes does not tell when it was last used.
   entry->expiry.start(visits_.origin().random().between(kIdleLife, kIdleLife + 1min),
                       [this, entry] { close(entry); });

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/json.h"
+#include "base/last_places.h"
 #include "client/contact.h"
 
 namespace lh {
@@ -37,9 +38,12 @@ class Calls {
     Timer expiry;
     // The list that holds it.
     Entries* home = nullptr;
+    // While it is active.
+    std::shared_ptr<void> room;
   };
 
   void place(Call& call);
+  std::shared_ptr<void> take_room(const ServiceKey& service);
   Entries::iterator open_contact(const Visitor& visitor);
   static void move(Entries::iterator entry, Entries& to);
   void rest(Entries::iterator entry);
@@ -47,6 +51,7 @@ class Calls {
 
   Visits& visits_;
   bool asleep_ = false;
+  LastPlaces last_;
   // The idle ones are in order, with the longest idle first.
   Entries active_;
   Entries idle_;

@@ -63,10 +63,12 @@ class Proxy::Caller {
     socket_->when_readable(lifetime_.guard([this] { read(); }));
   }
 
-  bool waiting() const { return call_ != nullptr; }
-
  private:
-  void leave() { proxy_.callers_.erase(place_); }
+  bool waiting() const { return call_ != nullptr; }
+  void leave() { list_->erase(place_); }
+  void move_to(std::list<Caller>& list) {
+    list.splice(list.end(), *std::exchange(list_, &list), place_);
+  }
 
   void leave_once_delivered() {
     if (!dialect_->reuse.is_kept || socket_->delivery() != Delivery::kPending) return leave();
@@ -117,11 +119,12 @@ class Proxy::Caller {
       return false;
     }
     if (!step.destination) return true;
-    if (proxy_.files_.left() == 0) {
+    auto file = proxy_.files_.take_for(to_hex(step.destination->visitor.service.bytes));
+    if (!file || proxy_.waiting_.size() >= kMostCallers) {
       refuse(dialect_->refusal({Fault::kClientFull}));
       return false;
     }
-    socket_->hold(proxy_.files_.take());
+    socket_->hold(std::move(file));
     dial(*step.destination);
     return true;
   }
@@ -138,6 +141,7 @@ class Proxy::Caller {
   void dial(Destination destination) {
     if (!destination.user || !proxy_.options_.is_private) destination.user = user_;
     deadline_.stop();
+    move_to(proxy_.waiting_);
     call_ = proxy_.connect_(destination);
     call_->early_bytes = [this] { return dialect_->early_bytes(input_); };
     call_->on_open = [this] {
@@ -163,6 +167,7 @@ class Proxy::Caller {
 
   void refuse(ByteSpan reply) {
     call_.reset();
+    move_to(proxy_.callers_);
     send(reply) ? linger() : leave();
   }
 
@@ -183,6 +188,7 @@ class Proxy::Caller {
   }
 
   Proxy& proxy_;
+  std::list<Caller>* list_ = &proxy_.callers_;
   std::list<Caller>::iterator place_;
   std::optional<UserId> user_;
   std::unique_ptr<Pipe> socket_;
@@ -214,9 +220,8 @@ void Proxy::accept(std::unique_ptr<Socket> socket) {
   if (options_.is_private && !is_owner_or_root(user)) return socket->reset_on_close(true);
   if (callers_.size() >= kMostCallers || !files_.can_lend()) {
     // Connections that say nothing must not lock out those that would.
-    const auto oldest = std::ranges::find(callers_, false, &Caller::waiting);
-    if (oldest == callers_.end()) return socket->reset_on_close(true);
-    callers_.erase(oldest);
+    if (callers_.empty()) return socket->reset_on_close(true);
+    callers_.pop_front();
   }
   const auto caller =
       callers_.emplace(callers_.end(), *this, pipe_of(std::move(socket)), user, ++connections_);

@@ -12,6 +12,7 @@ namespace lh {
 // Until then a connection holds at most Dialect::kMostHeld bytes.
 class Proxy {
  public:
+  // That many may wait for a stream, and as many more be in a handshake or be reading a refusal.
   static constexpr std::size_t kMostCallers = 8192;
   static constexpr Duration kHandshakeTime = 30s;
 
@@ -46,6 +47,8 @@ class Proxy {
   Connect connect_;
   Options options_;
   std::map<std::optional<UserId>, AddressBook> books_;
+  // Those that wait for a stream, and all others.
+  std::list<Caller> waiting_;
   std::list<Caller> callers_;
   std::uint64_t connections_ = 0;
   Listener listener_;

@@ -229,10 +229,11 @@ void Door::require_client() {
 
 void Door::admit(std::unique_ptr<Pipe> application, const wire::DoorRequest& destination) {
   // The client may be this process, and then each passage is about to take a third file.
-  if (files_.left() < 3 + unopened_) {
+  auto file = files_.left() < 3 + unopened_ ? nullptr : files_.take_for(destination.host);
+  if (!file) {
     return refusal_.start(0s, [this] { on_ended("the limit of open files is reached"); });
   }
-  application->hold(files_.take());
+  application->hold(std::move(file));
   if (kind_ == Kind::kHttpProxy) application = browsers_.watch(std::move(application));
   const auto passage =
       passages_.emplace(passages_.end(), *this, std::move(application), destination);

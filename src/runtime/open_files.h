@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <memory>
 
+#include "base/last_places.h"
+
 namespace lh {
 
 class Loop;
@@ -19,8 +21,10 @@ class OpenFiles {
   OpenFiles& operator=(const OpenFiles&) = delete;
 
   // How many more streams there is room for.
-  std::size_t left() const { return less(usable() - usable() / 8, count(streams_)); }
+  std::size_t left() const { return less(for_streams(), count(streams_)); }
   Lease take() { return streams_; }
+  // For a stream to that service. Null if there is no room for it: see LastPlaces.
+  Lease take_for(const std::string& service);
 
   // For a connection that is in its handshake, or is being refused.
   bool can_lend() const { return count(streams_) + count(lent_) < usable(); }
@@ -37,10 +41,12 @@ class OpenFiles {
   static std::size_t less(std::size_t all, std::size_t some) { return all - std::min(all, some); }
   static std::size_t count(const Lease& token) { return token.use_count() - 1; }
   std::size_t usable() const;
+  std::size_t for_streams() const { return usable() - (usable() / 8); }
 
   const Loop& loop_;
   Lease streams_ = std::make_shared<char>();
   Lease lent_ = std::make_shared<char>();
+  LastPlaces last_;
 };
 
 }  // namespace lh

@@ -13,7 +13,6 @@ from http.client import HTTPConnection, HTTPException
 
 import pytest
 from harness import BINARY, PATIENCE, SocksError, echo, eventually, read_exactly, run
-from harness.known import known_issue, promised
 
 FEW_FILES = ["prlimit", "--nofile=128"]
 GENERAL, BUSY = 0x01, 0x06
@@ -145,7 +144,6 @@ def test_a_server_that_answers_and_never_closes_does_not_fill_the_client(
             assert got == b"hi"
 
 
-@known_issue
 @pytest.mark.parametrize("ending", ["close", "reset"])
 def test_abandoned_uploads_do_not_fill_the_client_and_still_arrive(lab, network, ending):
     reads, arrived = threading.Event(), []
@@ -162,16 +160,13 @@ def test_abandoned_uploads_do_not_fill_the_client_and_still_arrive(lab, network,
             arrived.append(("reset", size))
 
     address = lab.host(network, {80: lab.backend(stalled)}).address
+    other = lab.host(network, {7: lab.backend(echo)}).address
     # Room for 28 streams.
     client = lab.client(network, prefix=["prlimit", "--nofile=64"])
 
-    def connect():
-        with suppress(SocksError, ConnectionError):
-            return client.connect(address)
-
     def upload(_):
         sent = 0
-        with eventually(connect, "room", 10) as stream, suppress(TimeoutError):
+        with suppress(SocksError, TimeoutError), client.connect(address) as stream:
             if ending == "reset":
                 stream.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
             stream.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 16)
@@ -181,8 +176,10 @@ def test_abandoned_uploads_do_not_fill_the_client_and_still_arrive(lab, network,
         return sent
 
     client.wait_until_ready()
-    with promised(), ThreadPoolExecutor(4) as pool:
-        sent = sorted(pool.map(upload, range(40)))
+    with ThreadPoolExecutor(2) as pool:
+        sent = sorted(filter(None, pool.map(upload, range(40))))
+    assert len(sent) > 24
+    assert outcomes(lab, client, other, [None]) == {"served": 1}
     reads.set()
     eventually(lambda: len(arrived) == len(sent))
     assert {how for how, _ in arrived} == {ending}

@@ -1,4 +1,4 @@
-"""Open bugs: a fixed limit gives a wrong error, or none."""
+"""No fixed limit gives a wrong error, or none."""
 
 import json
 import resource
@@ -6,7 +6,7 @@ import socket
 import tempfile
 
 import pytest
-from harness import PATIENCE, echo, eventually, known_issue, promised, read_exactly
+from harness import PATIENCE, echo, eventually, read_exactly
 from harness.machines import Machine
 
 
@@ -18,7 +18,6 @@ def allow_files(lab, count):
     lab.callback(resource.setrlimit, resource.RLIMIT_NOFILE, limits)
 
 
-@known_issue
 def test_a_listener_hears_of_every_service_of_a_large_host(lab, network):
     # Long names take fewer services. With no line, they put no load on the network.
     services = {f"{number:n>64}": {80: "127.0.0.1:1"} for number in range(6500)}
@@ -28,12 +27,10 @@ def test_a_listener_hears_of_every_service_of_a_large_host(lab, network):
         stream.sendall(b'{"command": "events"}\n')
         while services:
             event = json.loads(lines.readline())
-            with promised():
-                assert "error" not in event
+            assert "error" not in event
             services.pop(event.get("name"), None)
 
 
-@known_issue
 def test_a_client_with_many_control_connections_calls_no_idle_service_busy(lab, network):
     allow_files(lab, 4096)
     address, client = lab.host(network, {80: lab.backend(echo)}).address, lab.client(network)
@@ -43,11 +40,9 @@ def test_a_client_with_many_control_connections_calls_no_idle_service_busy(lab, 
         stream.sendall(b'{"command": "status"}\n')
         assert stream.recv(1)
     errors = [client.ask("check", address).get("error"), client.status().get("error")]
-    with promised():
-        assert errors in ([None, None], ["client_full", None])
+    assert errors in ([None, None], ["client_full", None])
 
 
-@known_issue
 def test_a_burst_of_connections_at_a_proxy_waits_or_is_told_client_full(lab, network):
     allow_files(lab, 16384)
     host = lab.host(network, {80: lab.backend(echo)})
@@ -69,5 +64,4 @@ def test_a_burst_of_connections_at_a_proxy_waits_or_is_told_client_full(lab, net
         except (ConnectionError, EOFError):
             reset += 1
     client.kill()
-    with promised():
-        assert reset == 0
+    assert reset == 0
