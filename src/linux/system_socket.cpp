@@ -88,8 +88,8 @@ void keep_packets_small(int opened, const SocketAddress& address, const RawAddre
 }
 
 // The kernel chooses no port that is in TIME-WAIT with that peer, but accepts one that is asked
-// for: TCP's timestamps keep the two connections apart. So this asks for one. The kernel then gives
-// that port to no other program either, so only the last quarter of its range is used.
+// for, since TCP's timestamps keep the two connections apart. It may then choose that port for no
+// other peer either, so only the last quarter of its range is used.
 bool bind_to_any_used_port(int opened, const Endpoint& peer) {
   std::uint16_t first = 0;
   std::uint16_t last = 0;

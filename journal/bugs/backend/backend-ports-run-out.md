@@ -16,7 +16,7 @@ A small program tried three ways to dial, with 20 ports and 200 connections:
 
 **Fix.** So once the kernel has no port left, the host draws one from the last quarter of the kernel's range, and asks for that. If it is in use, the dial waits and draws again, as it did for any shortage.
 
-A first version drew from the whole range. But Linux chooses no port that anybody has asked for, whatever the peer, so in time the whole machine would have had none, even for its guards.
+The quarter is a precaution. A kernel that chooses no port which somebody has asked for, whatever the peer, would in time have none for the host's guards. A small program did not show that on Linux 7.3, and no older kernel was tried.
 
 **Cost.** It rests on TCP's timestamps. With a backend that has them off, the ports still run out.
 
