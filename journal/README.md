@@ -167,6 +167,7 @@ and what went wrong. Today's figures are under `docs/`.
 | [faults](faults.md) | The directory on real processes, under faults |
 | [scale](scale.md) | Thousands of nodes in a process, and what broke |
 | [tenth-with-slow-relays](tenth-with-slow-relays.md) | Whether 45 workers carry a tenth of the target |
+| [past-capacity-on-real-machines](past-capacity-on-real-machines.md) | 64 machines at seven times their capacity, before and after the cure |
 | [whole-target-0.5.0](whole-target-0.5.0.md) | The whole target on 450 and 490 workers, with 2% of the relays throttled |
 | [where-the-time-goes](where-the-time-goes.md) | A visit's steps and the machines' time, beside the limit |
 | [whole-target-0.4.1](whole-target-0.4.1.md) | 609 machines: it held, and one slow machine cost the goals |
