@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/troubles.h"
 #include "proxy/http_proxy.h"
 #include "wire/codec.h"
 
@@ -88,6 +89,11 @@ Json Client::status() const {
   auto trouble = origin_.roster().trouble();
   if (!trouble) trouble = origin_.trouble();
   Json status{{"healthy", !trouble}, {"trouble", trouble.value_or("")}};
+  if (files_.left() == 0) {
+    add_trouble(
+        status,
+        "it has no file for another stream; close some, or raise its limit, as with 'ulimit -n'");
+  }
   if (socks_) status["socks"] = socks_->endpoint().to_string();
   if (http_) status["http"] = http_->endpoint().to_string();
   status.update(switchboard_.status());

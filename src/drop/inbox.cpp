@@ -2,6 +2,9 @@
 
 #include <fmt/core.h>
 
+#include <fstream>
+
+#include "base/naming.h"
 #include "crypto/secret.h"
 #include "crypto/text.h"
 #include "drop/form.h"
@@ -15,6 +18,7 @@
 namespace lh::drop {
 namespace {
 
+constexpr std::size_t kBlock = std::size_t{256} << 10;
 constexpr std::size_t kMostFiles = 1000;
 // For the boundaries and heads between a form's files.
 constexpr std::uint64_t kMostFraming = kMostFiles * 1024;
@@ -148,6 +152,8 @@ class Upload {
     std::string name;
     std::string shown;
     std::optional<Digest> mark;
+    // As it was before the content, if the name has the form's tag.
+    std::optional<KeptParts::Mark> blank;
   };
 
   Digest mark_of_note() const {
@@ -193,7 +199,7 @@ class Upload {
       throw Refusal{413, "Too many files", fmt::format("Send at most {} at a time.", kMostFiles)};
     }
     name_ = safe_name(name);
-    if (!form_ticket_.empty()) mark_.emplace(form_ticket_, name);
+    if (!form_ticket_.empty()) blank_ = mark_.emplace(form_ticket_, name);
     file_ = std::make_unique<IncomingFile>(arrival());
   }
   Arrival& arrival() { return arrival_ ? *arrival_ : arrival_.emplace(inbox_.folder); }
@@ -258,18 +264,36 @@ class Upload {
     ++count_;
     if (mark_) mark_->add(bytes_of(tag_));
     return {std::move(file_), std::move(name), std::move(shown),
-            mark_ ? std::optional(mark_->finish()) : std::nullopt};
+            mark_ ? std::optional(mark_->finish()) : std::nullopt,
+            tag_.empty() ? std::nullopt : blank_};
+  }
+  // A restart forgets what was kept. Only a name with the form's tag is looked at, since the time
+  // that it takes would show what the inbox holds.
+  bool has_outlasted_a_restart(const Part& part) const {
+    const Path path = inbox_.folder / part.name;
+    std::error_code missing;
+    if (!part.blank || file_size(path, missing) != part.file->size()) return false;
+    KeptParts::Mark mark = *part.blank;
+    std::ifstream file(path, std::ios::binary);
+    for (std::string block(kBlock, '\0'); file;) {
+      file.read(block.data(), std::ssize(block));
+      mark.add(bytes_of(block).first(static_cast<std::size_t>(file.gcount())));
+    }
+    mark.add(bytes_of(tag_));
+    return mark.finish() == part.mark && sync_folder(open_inbox(inbox_.folder).get());
   }
   // False if an earlier try has left the same in the inbox.
   bool give_name(const Part& part) const {
+    bool is_new = false;
     const auto store = [&] {
+      if (has_outlasted_a_restart(part)) return inbox_.folder / part.name;
       Path path = part.file->keep(part.name);
+      is_new = true;
       inbox_.on_received(path);
       return path;
     };
-    if (part.mark) return inbox_.kept->once(*part.mark, store);
-    store();
-    return true;
+    part.mark ? inbox_.kept->once(*part.mark, store) : void(store());
+    return is_new;
   }
   void keep(Part part) {
     const bool is_new = give_name(part);
@@ -301,6 +325,7 @@ class Upload {
   // How many its page had asked when the last of those came.
   std::uint64_t questions_ = 0;
   std::optional<KeptParts::Mark> mark_;
+  std::optional<KeptParts::Mark> blank_;
   std::string name_;
   std::string field_;
   // While a form's message is being read.

@@ -30,16 +30,15 @@ std::shared_ptr<KeptParts::Entry> KeptParts::entry_of(const Digest& part) {
 }
 
 // A file that has left the inbox may have been deleted, and a second copy is better than none.
-bool KeptParts::once(const Digest& part, const std::function<Path()>& store,
+void KeptParts::once(const Digest& part, const std::function<Path()>& store,
                      Clock::time_point began) {
   const std::shared_ptr<Entry> entry = entry_of(part);
   const std::lock_guard turn(entry->mutex);
   std::error_code gone;
   const auto written = last_write_time(entry->file, gone);
-  if (began <= entry->forbidden || (!gone && written == entry->written)) return false;
+  if (began <= entry->forbidden || (!gone && written == entry->written)) return;
   entry->file = store();
   entry->written = last_write_time(entry->file, gone);
-  return true;
 }
 
 void KeptParts::forbid(const Digest& part) {

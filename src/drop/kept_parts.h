@@ -15,7 +15,7 @@ namespace lh::drop {
 
 // The messages and files that have been stored from each copy of the form, so that sending it again
 // stores none of them twice. Any thread may use it. It forgets the oldest past kMost, and all at a
-// restart: a repeat is then stored, under the same tag.
+// restart.
 class KeptParts {
  public:
   using Clock = std::chrono::steady_clock;
@@ -34,8 +34,8 @@ class KeptParts {
   };
 
   // Runs `store`, unless the file that it last gave for that part is still there as it was. A twin
-  // that comes meanwhile waits. True if it ran.
-  bool once(const Digest& part, const std::function<Path()>& store,
+  // that comes meanwhile waits.
+  void once(const Digest& part, const std::function<Path()>& store,
             Clock::time_point began = Clock::time_point::max());
   // That part is not stored for any try that `began` before now.
   void forbid(const Digest& part);

@@ -6,9 +6,9 @@ import time
 from contextlib import suppress
 
 import pytest
-from drop.test_tip_endings import body_of
+from drop.test_tip_endings import body_of, names_in, new_form, send
 from drop.test_tips import post_head
-from harness import eventually, read_all
+from harness import eventually, known_issue, promised, read_all
 from harness.drops import start
 
 BODY = body_of("a tip", leak="x" * 300_000)
@@ -89,3 +89,26 @@ def test_a_second_signal_cuts_an_upload_and_leaves_its_note(lab, network, client
     assert drop.wait() == 0
     assert b"Received" not in finish_tip(stream)
     assert sorted(name[9:] for name in os.listdir(inbox)) == ["INCOMPLETE.txt", "message.txt"]
+
+
+def send_around_a_restart(lab, network, client, inbox, *bodies):
+    drop, address = start(lab, network, inbox, "receive", inbox, "--keep-address")
+    form = new_form(client, address)
+    send(client, address, form, bodies[0])
+    drop.stop()
+    drop.start()
+    eventually(drop.lines, "the URL")
+    send(lab.client(network), address, form, bodies[-1])
+
+
+def test_a_tip_is_not_stored_twice_after_a_restart(lab, network, client, inbox):
+    bodies = (body_of("a tip", same="x" * 300_000, changed=text) for text in "12")
+    send_around_a_restart(lab, network, client, inbox, *bodies)
+    assert names_in(inbox) == ["changed", "changed (2)", "message.txt", "same"]
+
+
+@known_issue
+def test_files_alone_are_not_stored_twice_after_a_restart(lab, network, client, inbox):
+    send_around_a_restart(lab, network, client, inbox, body_of("", leak="1"))
+    with promised():
+        assert os.listdir(inbox) == ["leak"]
