@@ -45,8 +45,9 @@ std::optional<Endpoint> source_for(const Endpoint& to, const std::optional<Endpo
 std::shared_ptr<void> watch_routes(SystemLoop& loop, Task changed) {
   FileDescriptor netlink(
       socket(AF_NETLINK, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_ROUTE));
+  // The IPv4 routes of an interface that goes down are removed without a notice of their own.
   const sockaddr_nl groups{.nl_family = AF_NETLINK,
-                           .nl_groups = RTMGRP_IPV4_IFADDR | RTMGRP_IPV6_IFADDR |
+                           .nl_groups = RTMGRP_LINK | RTMGRP_IPV4_IFADDR | RTMGRP_IPV6_IFADDR |
                                         RTMGRP_IPV4_ROUTE | RTMGRP_IPV6_ROUTE | RTMGRP_IPV4_RULE};
   if (bind(netlink.get(), reinterpret_cast<const sockaddr*>(&groups), sizeof groups) != 0)
     return {};

@@ -1,6 +1,6 @@
-"""An open bug: Linux sends no notice of the IPv4 routes that go with their interface."""
+"""Linux sends no notice of the IPv4 routes that go with their interface."""
 
-from harness import eventually, known_issue, promised
+from harness import eventually
 from harness.machines import Machine
 
 
@@ -18,7 +18,6 @@ def add_line(here, laptop, number):
     )
 
 
-@known_issue
 def test_a_client_dials_its_guards_by_its_second_line_once_its_first_is_down(lab):
     here, laptop = Machine(lab), Machine(lab)
     # With no loopback of its own, the laptop reaches the network's 127.0.0.1 over its lines.
@@ -34,5 +33,4 @@ def test_a_client_dials_its_guards_by_its_second_line_once_its_first_is_down(lab
     eventually(lambda: "ready" in client.lines(), "the client to be ready")
     assert network.neighbours("10.1.0.2", laptop.prefix)
     laptop.shell("ip link set line1 down")
-    with promised():
-        eventually(lambda: network.neighbours("10.2.0.2", laptop.prefix), "a new link", 0.5)
+    eventually(lambda: network.neighbours("10.2.0.2", laptop.prefix), "a new link", 0.5)
