@@ -49,6 +49,12 @@ std::optional<std::string> Origin::trouble(Colour colour) const {
   if (!has_pins() && saving_pins_) return "it is storing its first guards";
   if (choice_.none_answers(colour)) {
     if (links_.outdated()) return links_.version_trouble();
+    const RelayInfo* others_guard = choice_.current(other(colour));
+    if (!choice_.none_answers(other(colour)) && links_.quiet_for(others_guard->id)) {
+      return with_advice(
+          fmt::format("no {} guard answers, though another does; they may be down, full or blocked",
+                      name_of(colour)));
+    }
     const auto wait = choice_.none_answers(other(colour)) ? feeds_.trouble() : std::nullopt;
     return with_advice(fmt::format("no {} guard answers; check this machine's connection{}",
                                    name_of(colour), wait ? " (" + *wait + ")" : ""));

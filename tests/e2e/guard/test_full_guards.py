@@ -1,13 +1,11 @@
-"""An open bug: a node draws no other guards while the roster calls its own up."""
+"""A node draws no other guards while the roster calls its own up, so it must say what is wrong."""
 
 import resource
 import time
 
 from guard.test_without_pins import pins_of
-from harness import known_issue, promised
 
 
-@known_issue
 def test_a_client_whose_guards_have_no_file_for_it_does_not_blame_its_own_line(lab):
     network = lab.network(relays=24, authorities=1)
     client = lab.client(network)
@@ -20,5 +18,4 @@ def test_a_client_whose_guards_have_no_file_for_it_does_not_blame_its_own_line(l
     for _ in range(20):
         time.sleep(1)
         trouble = client.status().get("trouble", "")
-        with promised():
-            assert "this machine's connection" not in trouble
+        assert "this machine's connection" not in trouble
