@@ -1,6 +1,6 @@
 # Leaving a starved guard
 
-All of this is a model's work, and simulated unless it says otherwise. **It is half done:** the cure for hosts is [a patch](starved-guards-next.patch), and [the next steps](#what-to-do-first) say what it lacks.
+All of this is a model's work, and simulated unless it says otherwise.
 
 ## The problem
 
@@ -39,7 +39,7 @@ A visitor's downloads steer the shares. With points that leave, an idle host use
 
 ## The patch
 
-[It](starved-guards-next.patch) applies to a1ae5613 ("Show where a starved guard still keeps its host"), and has its tests, docs and accounts of its bugs.
+This was its first form.
 
 - A trial's bursts go on while they gain.
 - Lateness is the guard's own while the load's peak is under 1.5 times what it lately *carried* promptly, where today its present rate must be under twice its mean.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "circuit/pin_trial.h"
+#include "circuit/start_watch.h"
 #include "guard/pin_choice.h"
 #include "guard/pin_load.h"
 
@@ -40,6 +41,10 @@ class Failover {
   // left.
   void note_return(const NodeId& guard);
   void note_return(const PinHop& vanguard);
+  StartWatch& start() { return start_; }
+
+  // It has passed a pin over for being late.
+  Callback<const PinChoice::Move&> on_moved;
 
  private:
   // A pin that owes an echo or is late.
@@ -54,6 +59,7 @@ class Failover {
     Duration worst{};
     Time late_since = Time::max();
     std::unique_ptr<PinTrial> trial;
+    NodeId tried;
     Timer timer;
   };
   struct History {
@@ -78,6 +84,10 @@ class Failover {
   std::uint64_t cells_since_late(const PinHop& pin) const;
   bool may_dial(const NodeId& late_guard) const;
   bool begin_trial(const PinHop& pin, const RelayInfo& other);
+  PinTrial::Terms trial_terms(const PinHop& rival, Duration distance, Duration lateness,
+                              double load);
+  void try_for_start(const StartWatch::Finding& late);
+  void leave(const PinHop& pin, bool mild, const NodeId& tried);
   bool lacks_room(const NodeId& guard) const;
   void prove_room(const PinHop& guard);
   std::shared_ptr<Trunk> trunk_to(const PinHop& pin);
@@ -95,6 +105,8 @@ class Failover {
   std::map<PinHop, Suspect> suspects_;
   // A vanguard's, which is sampled if the guard's echo is prompt.
   std::weak_ptr<Trunk> next_sample_;
+  StartWatch start_{context_.loop, context_.random, context_.links};
+  std::unique_ptr<PinTrial> start_trial_;
   Lifetime lifetime_;
 };
 

@@ -102,6 +102,9 @@ Origin::Origin(Loop& loop, Options options)
     context.has_left = [this](const NodeId& guard) { return choice_.stood_in_for(guard); };
     failovers_.emplace_back(context, of_colour(trunks_, colour), health_, guards_.load(), choice_,
                             roster_, policy_);
+    failovers_.back().on_moved = [this](const PinChoice::Move& move) {
+      if (led_board_) led_board_->post_move(move);
+    };
     context.solvers = std::bind_front(&Origin::pass_solvers, this, colour);
     context.entrance = choice_.uses_bridges() ? 1 : 0;
     context.on_terms = std::bind_front(&Origin::follow_terms, this, colour);
@@ -171,7 +174,11 @@ void Origin::add_pool(Colour colour, std::size_t least) {
                           .room = [this, colour] { return room_for_stock(colour); },
                           .spread = [this] { return spread(); }};
   stems_.emplace_back(of_colour(contexts_, colour), random_, least, std::move(source))
-      .on_works_changed = [this] { loop_.defer(lifetime_.guard([this] { check_ready(); })); };
+      .on_works_changed = [this, colour] {
+    if (of_colour(stems_, colour).works())
+      of_colour(failovers_, colour).start().note_stem_finished();
+    loop_.defer(lifetime_.guard([this] { check_ready(); }));
+  };
 }
 
 bool Origin::is_offline(Colour colour) const {
@@ -244,6 +251,9 @@ Stem Origin::build(Colour colour, const NodeId& unwanted_vanguard) {
   const RelayInfo& middle = *pins.back();
   pins.pop_back();
   ++stems_started_;
+  of_colour(failovers_, colour).start().note_stem_begun([this, colour] {
+    return is_offline(colour) ? nullptr : choice_.current(colour);
+  });
   // A vanguard must not be able to tell that two visits are one client's. It sees the same guard on
   // all of a host's circuits anyway.
   Stem stem;

@@ -92,8 +92,9 @@ class Origin {
   // The node has cut its own links, which are about to hear of it. No guard is to blame, and what
   // failed before may work now.
   void note_links_cut();
-  // Other loops share its pins. Their load could make one late, so it passes none over itself.
-  void note_other_loops() { guards_.load().note_other_loops(); }
+  // For the first of a host's loops, and for each of the others. See LoopBoard.
+  void lead_loops(const std::shared_ptr<LoopBoard>& board);
+  void follow_first_loop(const std::shared_ptr<LoopBoard>& board, std::size_t number);
   // See GuardFeeds.
   void rejoin(GuardFeeds::Rejoined done) { feeds_.rejoin(std::move(done)); }
   // Whether it has a roster and a stem of each colour that it needs; if not, why not.
@@ -287,6 +288,9 @@ class Origin {
   // Of the newest circuit to an introduction point.
   NodeId last_point_vanguard_;
   Timer tick_{loop_};
+  // Of a host's first loop, and of each of its others.
+  std::shared_ptr<LoopBoard> led_board_;
+  Timer next_post_{loop_};
   Lifetime lifetime_;
 };
 

@@ -54,10 +54,26 @@ void Origin::keep_trunks(Colour colour) {
     of_colour(trunks_, colour).through({second});
 }
 
+void Origin::lead_loops(const std::shared_ptr<LoopBoard>& board) {
+  guards_.load().lead(board);
+  led_board_ = board;
+}
+
+void Origin::follow_first_loop(const std::shared_ptr<LoopBoard>& board, std::size_t number) {
+  guards_.load().follow();
+  for (const auto& move : board->post_loads(number, loop_.now(), links_.loads()))
+    choice_.repeat(move);
+  next_post_.start(LoopBoard::kPostGap, [=, this] { follow_first_loop(board, number); });
+}
+
 void Origin::revise() {
   feeds_.review();
   for (VanguardWatch& watch : vanguards_) watch.review();
   for (StemPool& pool : stems_) pool.review();
+  for (const Colour colour : kColours) {
+    // A pool that has never worked may be resting after another guard's refusals.
+    if (of_colour(failovers_, colour).start().has_other_guard()) of_colour(stems_, colour).hurry();
+  }
   for (const CircuitContext& context : contexts_) {
     for (Circuit* circuit : context.followers) {
       const PinChoice::Standing standing{

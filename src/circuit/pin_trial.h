@@ -19,6 +19,10 @@ class PinTrial {
     std::function<bool(Duration)> is_prompt = [](Duration /*taken*/) { return true; };
     // In cells a second.
     double rate = 0;
+    // The path may have been idle, so bursts get longer to return, and go on while they gain.
+    bool warms_up = false;
+    // A burst has returned at that rate.
+    std::function<void(double)> on_burst;
   };
 
   // `done` runs once, in a task of its own, and may destroy this.
@@ -43,6 +47,7 @@ class PinTrial {
   std::shared_ptr<Trunk> trunk_;
   // Of a lone echo.
   Duration round_trip_{};
+  double best_rate_ = 0;
   Lifetime lifetime_;
 };
 

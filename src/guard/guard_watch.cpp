@@ -145,11 +145,11 @@ Duration GuardWatch::longest_pause() const { return std::max(spread_(), kLongest
 
 // After its own outage a node would otherwise dial all its standbys too, just when its line is
 // fullest. One that is forgotten is tried again before it takes over. A host needs its second.
-// So does a client whose first is passed over, since it would go back to one that it forgot.
+// So does a node whose guard is passed over, since it would go back to one that it forgot.
 bool GuardWatch::is_spared(const RelayInfo& guard) const {
   if (!probes_.contains(guard.id) || choice_.none_answers(guard.colour)) return false;
   const RelayInfo& first = *choice_.current(guard.colour);
-  if (!choice_.suffices(first)) return false;
+  if (!choice_.suffices(first) || choice_.is_left_for_third(first.id)) return false;
   const auto& pins = choice_.pinned(guard.colour).pins;
   if (spread_() == 0s && guard.id != pins.back().id) return false;
   if (pins.size() > 1 && guard.id == pins[1].id &&

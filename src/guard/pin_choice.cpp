@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kLongestHold = 10min;
 // Whoever can delay vanguards must not be able to choose the one that is left.
 constexpr std::size_t kLeastVanguardsInUse = 2;
+// A guard that restarts, or stalls once, brings in no third.
+constexpr Duration kLeastAbsence = 2s;
 
 }  // namespace
 
@@ -67,7 +69,8 @@ const RelayInfo* PinChoice::best(Colour colour, const Unfit& unfit) const {
 
 const RelayInfo* PinChoice::current(Colour colour) const {
   const RelayInfo* first = best(colour, [this](const NodeId& id) { return is_silent(id); });
-  return first != nullptr && yields_to_partner(first->id) ? partner(first->id) : first;
+  const RelayInfo* other = first != nullptr ? yields_to(first->id) : nullptr;
+  return other != nullptr ? other : first;
 }
 
 const RelayInfo* PinChoice::standby(Colour colour,
@@ -77,13 +80,45 @@ const RelayInfo* PinChoice::standby(Colour colour,
   return found != nullptr && !unfit(found->id) ? found : nullptr;
 }
 
-const RelayInfo* PinChoice::partner(const NodeId& guard) const {
+std::optional<NodeId> PinChoice::other_of_first_two(const NodeId& guard) const {
   const RelayInfo* relay = find(guard);
-  if (relay == nullptr) return nullptr;
+  if (relay == nullptr) return std::nullopt;
   const auto& pins = pinned(relay->colour).pins;
-  if (pins.size() < 2 || (guard != pins[0].id && guard != pins[1].id)) return nullptr;
-  const RelayInfo* other = if_allowed(relay->colour, pins[guard == pins[0].id ? 1 : 0].id);
-  return other != nullptr && other->up() && !is_silent(other->id) ? other : nullptr;
+  if (pins.size() < 2 || (guard != pins[0].id && guard != pins[1].id)) return std::nullopt;
+  return pins[guard == pins[0].id ? 1 : 0].id;
+}
+
+const RelayInfo* PinChoice::if_answering(Colour colour, const NodeId& guard) const {
+  const RelayInfo* relay = if_allowed(colour, guard);
+  return relay != nullptr && relay->up() && !is_silent(guard) ? relay : nullptr;
+}
+
+const RelayInfo* PinChoice::partner(const NodeId& guard) const {
+  const auto other = other_of_first_two(guard);
+  return other ? if_answering(find(guard)->colour, *other) : nullptr;
+}
+
+std::optional<NodeId> PinChoice::absent_partner(const NodeId& guard) const {
+  const auto other = other_of_first_two(guard);
+  if (!other) return std::nullopt;
+  const RelayInfo* relay = if_allowed(find(guard)->colour, *other);
+  const bool is_absent = relay == nullptr || !relay->up() ||
+                         health_.silent_for(PinHop::of_guard(*other)) >= kLeastAbsence;
+  return is_absent ? other : std::nullopt;
+}
+
+const RelayInfo* PinChoice::stand_in(const NodeId& guard) const {
+  if (!absent_partner(guard)) return nullptr;
+  const Colour colour = find(guard)->colour;
+  const auto& pins = pinned(colour).pins;
+  return pins.size() > 2 ? if_answering(colour, pins[2].id) : nullptr;
+}
+
+bool PinChoice::is_left_for_third(const NodeId& guard) const {
+  const PinHop pin = PinHop::of_guard(guard);
+  if (!is_held(pin) || !absent_partner(guard)) return false;
+  const auto& pins = pinned(find(guard)->colour).pins;
+  return pins.size() > 2 && holds_.at(pin).tried == pins[2].id;
 }
 
 bool PinChoice::is_held(const PinHop& pin) const {
@@ -101,9 +136,10 @@ bool PinChoice::is_passed_over(const PinHop& pin) const {
                                                   kLeastVanguardsInUse);
 }
 
-bool PinChoice::yields_to_partner(const NodeId& guard) const {
-  const RelayInfo* other = is_passed_over(PinHop::of_guard(guard)) ? partner(guard) : nullptr;
-  return other != nullptr && !is_passed_over(PinHop::of_guard(other->id));
+const RelayInfo* PinChoice::yields_to(const NodeId& guard) const {
+  if (!is_passed_over(PinHop::of_guard(guard))) return nullptr;
+  const RelayInfo* other = is_left_for_third(guard) ? stand_in(guard) : partner(guard);
+  return other != nullptr && !is_passed_over(PinHop::of_guard(other->id)) ? other : nullptr;
 }
 
 // A later weight is not heeded, or whoever could change it would move this host's traffic.
@@ -123,7 +159,7 @@ PinChoice::InUse PinChoice::in_use(Colour colour) const {
     if (next == nullptr || !next->up()) break;
     counted.push_back(next->id);
     sum += first_weight(*next);
-    if (!yields_to_partner(next->id)) used.at(place++) = next;
+    if (yields_to(next->id) == nullptr) used.at(place++) = next;
   }
   return used;
 }
@@ -174,7 +210,7 @@ bool PinChoice::avoids(const PinHop& vanguard) const {
 bool PinChoice::stood_in_for(const NodeId& guard) const {
   const RelayInfo* relay = find(guard);
   if (relay == nullptr || !relay->guard || !pinned(relay->colour).contains(guard)) return true;
-  return is_silent(guard) ? !none_answers(relay->colour) : yields_to_partner(guard);
+  return is_silent(guard) ? !none_answers(relay->colour) : yields_to(guard) != nullptr;
 }
 
 bool PinChoice::evicts(const std::vector<NodeId>& path, Standing standing) const {
@@ -197,7 +233,7 @@ bool PinChoice::evicts(const std::vector<NodeId>& path, Standing standing) const
 const RelayInfo* PinChoice::alternative(const PinHop& pin) {
   const RelayInfo* guard = find(pin.guard);
   if (guard == nullptr || stood_in_for(pin.guard)) return nullptr;
-  if (pin.is_guard()) return partner(pin.guard);
+  if (pin.is_guard()) return absent_partner(pin.guard) ? stand_in(pin.guard) : partner(pin.guard);
   std::vector<PinHop> in_use = behind(pin.guard);
   std::erase_if(in_use, [this](const PinHop& each) { return flaws(each) > 0; });
   if (std::erase(in_use, pin) == 0 || in_use.size() < kLeastVanguardsInUse) return nullptr;
@@ -206,18 +242,28 @@ const RelayInfo* PinChoice::alternative(const PinHop& pin) {
   return roster_->find(std::ranges::min(in_use, {}, lateness).relay);
 }
 
-void PinChoice::pass_over(const PinHop& pin, Duration hold, bool mild) {
-  if (const RelayInfo* other = pin.is_guard() ? partner(pin.guard) : nullptr) {
-    const auto found = holds_.find(PinHop::of_guard(other->id));
-    if (found != holds_.end()) found->second.timer.stop();
-  }
+PinChoice::Move PinChoice::pass_over(const PinHop& pin, Duration hold, bool mild,
+                                     const NodeId& tried) {
   Hold& held = holds_.try_emplace(pin, scheduler_).first->second;
   if (scheduler_.now() > held.ends + kLongestHold) held.in_a_row = 0;
   // A slow guard may fall silent and return several times in one spell.
   if (!held.timer.running()) ++held.in_a_row;
-  held.mild = mild && held.in_a_row == 1;
   const Duration most = doubled(hold, held.in_a_row - 1, kLongestHold);
-  held.ends = scheduler_.now() + random_.between(most / 2, most);
+  const Move move{pin, mild && held.in_a_row == 1, tried,
+                  scheduler_.now() + random_.between(most / 2, most)};
+  repeat(move);
+  return move;
+}
+
+void PinChoice::repeat(const Move& move) {
+  if (const RelayInfo* other = move.pin.is_guard() ? partner(move.pin.guard) : nullptr) {
+    const auto found = holds_.find(PinHop::of_guard(other->id));
+    if (found != holds_.end() && !is_left_for_third(other->id)) found->second.timer.stop();
+  }
+  Hold& held = holds_.try_emplace(move.pin, scheduler_).first->second;
+  held.tried = move.tried;
+  held.mild = move.mild;
+  held.ends = move.ends;
   held.timer.start_at(held.ends, [this] { on_changed(); });
   on_changed();
 }

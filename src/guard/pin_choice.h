@@ -9,6 +9,7 @@ namespace lh {
 
 // Decides which of the stored pins get work. A colour's guard is the first that is up and not
 // silent. Lateness moves work only between the first two, or among the vanguards, and for a while.
+// While one of the first two is silent, the third stands in for it.
 class PinChoice {
  public:
   PinChoice(Scheduler& scheduler, Random& random, const RosterView& roster, const Pins& pins,
@@ -36,6 +37,10 @@ class PinChoice {
   const RelayInfo* standby(Colour colour, const std::function<bool(const NodeId&)>& accept) const;
   // The other of its colour's first two guards, if that is up and not silent. Null for the third.
   const RelayInfo* partner(const NodeId& guard) const;
+  // That other one, if it is down or has been silent for a moment.
+  std::optional<NodeId> absent_partner(const NodeId& guard) const;
+  // It is passed over for the third guard, which had stood a trial.
+  bool is_left_for_third(const NodeId& guard) const;
   bool none_answers(Colour colour) const;
 
   // The vanguards that may follow that guard.
@@ -58,9 +63,18 @@ class PinChoice {
 
   // Where its work could go if it were late. Null if it has none, or must keep it.
   const RelayInfo* alternative(const PinHop& pin);
+  struct Move {
+    PinHop pin;
+    bool mild = false;
+    NodeId tried;
+    Time ends;
+  };
   // For about that long, and twice as long each time that it recurs. A guard's partner takes over.
-  // It is `mild` if the pin has been late by less than a stall.
-  void pass_over(const PinHop& pin, Duration hold, bool mild = false);
+  // It is `mild` if the pin has been late by less than a stall. The third guard takes over only if
+  // it is the one that was `tried`.
+  Move pass_over(const PinHop& pin, Duration hold, bool mild = false, const NodeId& tried = {});
+  // As another of its host's loops has.
+  void repeat(const Move& move);
 
   // By the settled roster. Such a pin is passed over while the mark lasts.
   std::function<bool(const NodeId&)> is_marked_late = [](const NodeId& /*pin*/) { return false; };
@@ -72,13 +86,18 @@ class PinChoice {
     Timer timer;
     int in_a_row = 0;
     bool mild = false;
+    NodeId tried;
     Time ends;
   };
 
   bool is_silent(const NodeId& guard) const { return health_.is_silent(PinHop::of_guard(guard)); }
   bool is_held(const PinHop& pin) const;
   bool is_only_mildly_late(const PinHop& pin) const;
-  bool yields_to_partner(const NodeId& guard) const;
+  std::optional<NodeId> other_of_first_two(const NodeId& guard) const;
+  const RelayInfo* if_answering(Colour colour, const NodeId& guard) const;
+  const RelayInfo* stand_in(const NodeId& guard) const;
+  // The guard that has the work of one which is passed over, or null.
+  const RelayInfo* yields_to(const NodeId& guard) const;
   const RelayInfo* if_allowed(Colour colour, const NodeId& guard) const;
   template <class Unfit>
   const RelayInfo* best(Colour colour, const Unfit& unfit) const;

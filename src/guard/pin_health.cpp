@@ -33,6 +33,10 @@ PinHealth::Verdict PinHealth::verdict(const PinHop& pin) const {
   return lateness(pin) > limit_ ? Verdict::kLate : Verdict::kPrompt;
 }
 
+Duration PinHealth::silent_for(const PinHop& pin) const {
+  return is_silent(pin) ? clock_.now() - find(pin).silent_since : 0s;
+}
+
 Duration PinHealth::lateness(const PinHop& pin) const {
   const Record record = find(pin);
   const Duration seen = std::max(record.mean.at(clock_.now()), record.overdue);
@@ -53,13 +57,16 @@ void PinHealth::note_own_delay(const PinHop& pin, Duration delay) {
 }
 
 void PinHealth::note_probe(const PinHop& pin, bool answered) {
+  if (!is_silent(pin)) records_[pin].silent_since = clock_.now();
   if (std::exchange(records_[pin].failed, !answered) == !answered) return;
   if (pin.is_guard()) log::info("a guard {}", answered ? "answers again" : "does not answer");
   on_changed();
 }
 
 void PinHealth::set_cut_off(const NodeId& guard, bool cut_off) {
-  if (std::exchange(records_[PinHop::of_guard(guard)].cut_off, cut_off) == cut_off) return;
+  const PinHop pin = PinHop::of_guard(guard);
+  if (!is_silent(pin)) records_[pin].silent_since = clock_.now();
+  if (std::exchange(records_[pin].cut_off, cut_off) == cut_off) return;
   log::info("a guard {}", cut_off ? "reaches no vanguard" : "reaches a vanguard again");
   on_changed();
 }

@@ -34,6 +34,8 @@ class PinHealth {
   // It has failed a probe, or is a guard that is cut off.
   bool is_silent(const PinHop& pin) const { return has_failed(pin) || find(pin).cut_off; }
   bool has_failed(const PinHop& pin) const { return find(pin).failed; }
+  // For how long it has been silent, or else 0.
+  Duration silent_for(const PinHop& pin) const;
   // It answers, but reaches no vanguard.
   bool is_cut_off(const NodeId& guard) const { return find(PinHop::of_guard(guard)).cut_off; }
   // A recent mean of how much longer than the quickest its echoes took, or how overdue the next one
@@ -66,6 +68,7 @@ class PinHealth {
     Fading mean;
     Fading own_delay;
     Duration overdue{};
+    Time silent_since;
     bool failed = false;
     bool cut_off = false;
   };

@@ -1,6 +1,8 @@
 #include "guard/pin_load.h"
 
 #include <algorithm>
+#include <cmath>
+#include <set>
 
 namespace lh {
 namespace {
@@ -10,6 +12,16 @@ namespace {
 constexpr double kLight = 50;
 constexpr double kIdle = 20;
 constexpr double kPartsOfWeight = 4;
+// For what a guard has carried, and for its room.
+constexpr Duration kRateMemory = 60s;
+// What was carried also gives way to each prompt span, and so fades as quickly as a link's peak.
+// Lateness that comes with a rise in load is then that load's, whatever was carried before.
+constexpr Duration kPromptMemory = 20s;
+// A rate counts as carried after a span of prompt answers, which begins well after any late one.
+constexpr Duration kSpan = 2s;
+constexpr Duration kAfterLateness = 3s;
+// Retries and hedges add to a load once its pin is late.
+constexpr double kTimesCarried = 2;
 // More than a delayed acknowledgement adds to TCP's round trip.
 constexpr Duration kLeastQueue = 50ms;
 constexpr Duration kQueueLasts = 20s;
@@ -23,45 +35,93 @@ bool may_fill_line(const Links::Load& load) {
 
 }  // namespace
 
+double PinLoad::Best::at(Time now) const {
+  return value * std::exp(-in_seconds(now - since) / in_seconds(kRateMemory));
+}
+
+std::vector<Links::Load> PinLoad::others_loads() const {
+  const auto posted = board_ ? board_->loads(clock_.now()) : std::nullopt;
+  return posted.value_or(std::vector<Links::Load>());
+}
+
+Links::Load PinLoad::total(const NodeId& guard) const {
+  Links::Load sum = links_.load(guard);
+  for (const Links::Load& other : others_loads()) {
+    if (other.peer != guard) continue;
+    sum.rate += std::min(other.rate, other.peak);
+    sum.peak += other.peak;
+  }
+  return sum;
+}
+
+double PinLoad::room(const NodeId& guard) const {
+  const auto found = records_.find(guard);
+  return found != records_.end() ? found->second.room.at(clock_.now()) : 0;
+}
+
 bool PinLoad::has_room(const NodeId& guard, double load) const {
-  return load < std::max(kLight, links_.load(guard).room);
+  // A new link may be on another line.
+  return load < std::max(kLight, std::min(room(guard), links_.load(guard).room));
+}
+
+void PinLoad::note_test(const NodeId& guard, double rate) {
+  records_[guard].room.note(clock_.now(), rate / 2);
 }
 
 void PinLoad::note_answer(const NodeId& guard, bool prompt) {
   Record& record = records_[guard];
   const Time now = clock_.now();
-  // One answer after a long gap says little of that gap.
-  const Duration gap = std::min(now - std::exchange(record.answered, now), PinHealth::kMemory / 10);
-  if (!prompt) record.late_until = now + PinHealth::kMemory;
+  const double rate = total(guard).rate;
+  if (!prompt) record.late_until = now + kAfterLateness;
   // All guards lead to the same vanguards, so this load may be why one is late behind another.
-  if (std::ranges::any_of(records_, [now](const auto& it) { return now < it.second.late_until; }))
+  const bool late =
+      std::ranges::any_of(records_, [now](const auto& it) { return now < it.second.late_until; });
+  if (late || now < record.span_began + kSpan) {
+    record.most = late ? 0 : std::max(record.most, rate);
     return;
-  record.usual +=
-      (links_.load(guard).rate - record.usual) * in_seconds(gap) / in_seconds(PinHealth::kMemory);
+  }
+  // The newest rate has yet to be followed by a prompt answer.
+  const Duration span = now - std::exchange(record.span_began, now);
+  record.carried.value *= std::exp(-in_seconds(span) / in_seconds(kPromptMemory));
+  record.carried.note(now, std::exchange(record.most, rate));
 }
 
-// Light, or under twice what was lately carried while the pins were prompt. The room alone may be
-// from a better hour.
+// Light, or near what was lately carried while the pins were prompt. The room alone may be from a
+// better hour. Carrying less will not do without room: visitors can fill a guard and then stop.
 bool PinLoad::is_ordinary(const NodeId& guard, double rate, double peak) {
-  return rate < std::max(kLight, 2 * records_[guard].usual) && has_room(guard, peak);
+  return is_as_carried(guard, rate) && has_room(guard, peak);
+}
+
+bool PinLoad::is_as_carried(const NodeId& guard, double rate) {
+  return rate < std::max(kLight, kTimesCarried * records_[guard].carried.at(clock_.now()));
 }
 
 double PinLoad::most_load(std::uint32_t weight) const {
-  return has_other_loops_ ? 0 : weight / kPartsOfWeight;
+  const bool sees_all = !follows_ && (!board_ || board_->loads(clock_.now()));
+  return sees_all ? weight / kPartsOfWeight : 0;
 }
 
-bool PinLoad::may_explain(const PinHop& pin, std::uint32_t weight, double lately) {
-  const Links::Load own = links_.load(pin.guard);
-  double load = std::max(own.peak, lately);
-  if (!is_ordinary(pin.guard, std::max(own.rate, lately), load)) return true;
+bool PinLoad::may_explain(const PinHop& pin, std::uint32_t weight, double lately,
+                          const std::optional<NodeId>& absent) {
+  const double most = most_load(weight);
+  const double peak = total(pin.guard).peak;
+  double load = peak + std::max(lately - links_.load(pin.guard).peak, 0.0);
+  // By the peak, since a load that has filled a line loses packets and then gets little through.
+  const bool is_inherited = absent && is_as_carried(*absent, load) && load < room(*absent);
+  if (!is_inherited && !is_ordinary(pin.guard, load, load)) return true;
   // The other guards' links share this node's line and its vanguards.
-  for (const Links::Load& other : links_.loads()) {
-    if (other.peer == pin.guard) continue;
+  std::set<NodeId> peers;
+  for (const auto& loads : {links_.loads(), others_loads()}) {
+    for (const Links::Load& link : loads) peers.insert(link.peer);
+  }
+  peers.erase(pin.guard);
+  for (const NodeId& peer : peers) {
+    const Links::Load other = total(peer);
     // An idle link's rate is as old as its last cell, but its peak fades.
-    if (!is_ordinary(other.peer, std::min(other.rate, other.peak), other.peak)) return true;
+    if (!is_ordinary(peer, std::min(other.rate, other.peak), other.peak)) return true;
     if (!pin.is_guard()) load += other.peak;
   }
-  return load >= most_load(weight);
+  return load >= most;
 }
 
 Duration PinLoad::longest_queue(const NodeId& except) const {

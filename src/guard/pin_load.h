@@ -2,8 +2,7 @@
 
 #include <map>
 
-#include "guard/pin_health.h"
-#include "link/links.h"
+#include "guard/loop_board.h"
 
 namespace lh {
 
@@ -17,17 +16,29 @@ class PinLoad {
   PinLoad(const Scheduler& clock, const Links& links) : clock_(clock), links_(links) {}
 
   // The one test for holding lateness against a pin of that weight. It is the pin's own only while
-  // the load is as usual, has room, and is under `most_load`. `lately` is in cells a second since
-  // the pin became late, as the link's mean lags behind a sudden load.
-  bool may_explain(const PinHop& pin, std::uint32_t weight, double lately);
+  // the load is near what was lately carried, has room, and is under `most_load`. `lately` is in
+  // cells a second since the pin became late, as the link's mean lags behind a sudden load.
+  // A guard that has the work of an `absent` one is also held to what that carried.
+  bool may_explain(const PinHop& pin, std::uint32_t weight, double lately,
+                   const std::optional<NodeId>& absent = {});
   double most_load(std::uint32_t weight) const;
-  // Whether that load is light, or under half of what the guard has been seen to carry. What is
-  // merely usual will not do, since a load that grows slowly becomes so.
+  // Whether that load is light, or within `room`. What is merely usual will not do, since a load
+  // that grows slowly becomes so.
   bool has_room(const NodeId& guard, double load) const;
+  // Half of what tests have lately shown that guard and this node's line to carry. It fades, since
+  // either may have shrunk.
+  double room(const NodeId& guard) const;
+  // The guard has returned that many cells a second.
+  void note_test(const NodeId& guard, double rate);
   // The guard or a vanguard has answered an echo.
   void note_answer(const NodeId& guard, bool prompt);
-  // Other loops use the same pins. Their load is not seen here, so it may explain any lateness.
-  void note_other_loops() { has_other_loops_ = true; }
+  // This is a host's first loop, and the others' load counts as its own.
+  void lead(std::shared_ptr<const LoopBoard> board) { board_ = std::move(board); }
+  // This is one of the others. It sees only a part of the load, which may so explain any lateness.
+  void follow() { follows_ = true; }
+  bool has_other_loops() const { return follows_ || board_; }
+  // This loop's link, with the rates and peaks of the others' links to that guard added.
+  Links::Load total(const NodeId& guard) const;
   // The longest that TCP shows on a link whose load could have made it, or 0. It may be on this
   // node's line. Beside a guard, any link that carries more than its room counts as a stall.
   Duration longest_queue(const NodeId& except = {}) const;
@@ -44,20 +55,34 @@ class PinLoad {
   std::optional<Links::Load> queued_link(const NodeId& guard) const;
 
  private:
+  // The greatest of some rates, each of which shrinks with its age.
+  struct Best {
+    double at(Time now) const;
+    void note(Time now, double rate) { *this = {std::max(at(now), rate), now}; }
+    double value = 0;
+    Time since;
+  };
   struct Record {
-    double usual = 0;
-    Time answered;
-    // A flood is prompt now and then, and must not become what is usual.
+    Best room;
+    // The most that the link lately carried in a span while the pins were prompt.
+    Best carried;
+    // The greatest rate in the span that is under way.
+    double most = 0;
+    Time span_began;
+    // A flood is prompt now and then, and must not count as carried.
     Time late_until;
     Time queued_until;
   };
 
+  std::vector<Links::Load> others_loads() const;
   bool is_ordinary(const NodeId& guard, double rate, double peak);
+  bool is_as_carried(const NodeId& guard, double rate);
 
   const Scheduler& clock_;
   const Links& links_;
   std::map<NodeId, Record> records_;
-  bool has_other_loops_ = false;
+  std::shared_ptr<const LoopBoard> board_;
+  bool follows_ = false;
 };
 
 }  // namespace lh

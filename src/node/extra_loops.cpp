@@ -68,7 +68,9 @@ void ExtraLoops::each(const std::function<void(Node&)>& task) {
 
 void ExtraLoops::start_hosts() {
   started_ = true;
-  first_.origin().note_other_loops();
+  const auto board = std::make_shared<LoopBoard>(threads_.size());
+  first_.origin().lead_loops(board);
+  std::size_t number = 0;
   Host::Options options = options_;
   options.pins = first_.origin().pins();
   options.id = first_.id();
@@ -77,7 +79,7 @@ void ExtraLoops::start_hosts() {
   each([&](Node& node) {
     options.id = next_loop(*options.id);
     Host& host = node.start_host({}, options);
-    host.origin().note_other_loops();
+    host.origin().follow_first_loop(board, number++);
     node.follow(*options.pins, roster);
     host.origin().roster().restore_clock(first_.origin().roster().clock_memory());
   });

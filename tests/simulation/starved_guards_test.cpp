@@ -101,20 +101,38 @@ bool crowd_moves_host(std::uint64_t seed, std::size_t before, Duration after) {
 }
 
 // A known issue. To the host this is a guard that was starved under a load that it had carried.
-TEST(EarlierLoad, ACrowdCanMoveAHostAfterItsGuardsLineHasShrunk) {
+TEST(EarlierLoad, ACrowdCanMoveAHostJustAfterItsGuardsLineHasShrunk) {
   bool moved = false;
   for (std::uint64_t seed = 1; seed <= 8 && !moved; ++seed) moved = crowd_moves_host(seed, 300, 5s);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(moved), "moved");
 }
 
-// A known issue. The load does not yet count as usual.
-TEST(StarvedGuard, CanKeepAHostWhoseLoadIsOnlySecondsOld) {
-  LoadedHost host(1);
-  host.download(200, 8s);
-  host.delay(0, 200ms);
-  host.download(200, 5s);
-  const bool has_left = host.uses(1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_left), "has_left");
+TEST(EarlierLoad, ACrowdDoesNotMoveAHostHalfAMinuteAfterItsGuardsLineHasShrunk) {
+  for (std::uint64_t seed = 1; seed <= seeds(3); ++seed)
+    EXPECT_FALSE(crowd_moves_host(seed, 300, 30s)) << "seed " << seed;
+}
+
+// Each step is small enough to count as carried, so only the guard's room can rule it out.
+TEST(EarlierLoad, ARampDoesNotMoveAHostMinutesAfterItsGuardsLineHasShrunk) {
+  for (std::uint64_t seed = 1; seed <= seeds(2); ++seed) {
+    LoadedHost host(seed);
+    host.download(300, 20s);
+    host.download(60, 5s);
+    host.set_line(0, 350);
+    host.download(60, 2min);
+    for (std::size_t rate = 70; rate < 500; rate += rate / 8) host.download(rate, 4s);
+    EXPECT_THAT(host.log, testing::IsEmpty()) << "seed " << seed;
+  }
+}
+
+TEST(StarvedGuard, IsLeftUnderALoadThatIsOnlySecondsOld) {
+  for (std::uint64_t seed = 1; seed <= seeds(3); ++seed) {
+    LoadedHost host(seed);
+    host.download(200, 8s);
+    host.delay(0, 200ms);
+    host.download(200, 5s);
+    EXPECT_TRUE(host.uses(1)) << "seed " << seed;
+  }
 }
 
 // A known issue, by design: such a load could fill an honest guard.
@@ -127,16 +145,55 @@ TEST(StarvedGuard, CanKeepANodeThatAsksForOverAQuarterOfItsWeight) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_left), "has_left");
 }
 
-// A known issue. Lateness moves work only between the first two.
-TEST(StarvedGuard, CanKeepAHostWhoseOtherGuardIsSilent) {
-  LoadedHost host(1);
-  host.freeze_authority();
-  host.download(200, 20s);
-  host.delay(1, 200ms);
-  host.guards[0]->process->freeze(true);
-  host.download(200, 15s);
-  const bool has_left = host.uses(2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_left), "has_left");
+TEST(StarvedGuard, IsLeftForTheThirdWhileTheOtherIsSilent) {
+  for (std::uint64_t seed = 1; seed <= seeds(3); ++seed) {
+    LoadedHost host(seed);
+    host.freeze_authority();
+    host.download(200, 20s);
+    host.delay(1, 200ms);
+    host.guards[0]->process->freeze(true);
+    host.download(200, 15s);
+    EXPECT_TRUE(host.uses(2)) << "seed " << seed;
+
+    host.guards[0]->process->freeze(false);
+    host.download(20, 1min);
+    EXPECT_TRUE(host.uses(0)) << "seed " << seed;
+  }
+}
+
+// Whether it fills the guard or the host's line, at once or by degrees.
+TEST(StarvedGuard, NoCrowdMakesAHostDialItsThirdWhileItsSecondIsDown) {
+  for (std::uint64_t seed = 1; seed <= seeds(4); ++seed) {
+    LoadedHost host(seed);
+    host.freeze_authority();
+    if (seed % 2 == 0) {
+      host.set_line(0, 300);
+    } else {
+      host.network.host.node.machine.set_line({.up_mbit = 2.4, .down_mbit = 2.4});
+    }
+    kill(*host.guards[1]);
+    host.download(60, 30s);
+    for (std::size_t rate = 70; rate < 500 && seed % 4 < 2; rate += rate / 8)
+      host.download(rate, 4s);
+    host.download(500, 15s);
+    EXPECT_TRUE(host.uses(0)) << "seed " << seed;
+    EXPECT_EQ(host.dials(2), 0) << "seed " << seed;
+  }
+}
+
+// A known issue, in about half of the runs. Its line drops the authorities' probes too.
+TEST(OverratedGuard, ACrowdCanHaveItMarkedDownAndSoMoveItsHost) {
+  bool moved = false;
+  for (std::uint64_t seed = 1; seed <= 16 && !moved; ++seed) {
+    LoadedHost host(seed);
+    host.set_line(0, 300);
+    kill(*host.guards[1]);
+    host.download(60, 30s);
+    for (std::size_t rate = 70; rate < 500; rate += rate / 8) host.download(rate, 4s);
+    host.download(500, 15s);
+    moved = host.dials(2) > 0;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(moved), "moved");
 }
 
 TEST(DownGuards, AreNotDialledWithoutPauseWhileAnotherLinkHasAQueue) {
@@ -156,62 +213,204 @@ TEST(DownGuards, AHostDrawsOneMoreOnceAllOfAColourAreMarkedDown) {
   EXPECT_EQ(host.network.visit(20), 20);
 }
 
-// A client that has its guards, and starts while `strike` has its way with the first.
-class NewClient {
+// The host has a second loop, with a service of its own in the same colour, and a stream to that.
+class TwoLoops {
  public:
-  NewClient(std::uint64_t seed, const std::function<void(SmallNetwork&, const Pins&)>& strike)
+  explicit TwoLoops(std::uint64_t seed) : host(seed) {
+    SmallNetwork& network = host.network;
+    const BuiltIn backend = [this](const auto&...) {
+      return std::make_unique<Talker>(std::nullopt, heard_);
+    };
+    const auto board = std::make_shared<LoopBoard>(1);
+    Origin& first = inside<Host>(network.host).origin();
+    network.host.process->defer([&first, board] { first.lead_loops(board); });
+    const Bytes roster = [&] {
+      const Acting acting(network.host.node);
+      return first.roster().update_from(0);
+    }();
+    const ServiceConfig service{
+        .name = "third", .ports = {{80, {.built_in = backend}}}, .key = key_};
+    launch<Host>(network.other, {.network = network.cast.network,
+                                 .state = kState,
+                                 .services = {service},
+                                 .points_at_seats = true,
+                                 .pins = first.pins()});
+    network.other.process->defer([this, board, roster, pins = first.pins()] {
+      second().follow_first_loop(board, 0);
+      second().roster().adopt(roster);
+      second().set_pins(pins);
+    });
+    network.run_for(10s);
+    for (std::uint8_t identity = 0; identity < 4; ++identity) network.hold_stream(key_, identity);
+    network.run_for(3s);
+  }
+  TwoLoops(const TwoLoops&) = delete;
+  TwoLoops& operator=(const TwoLoops&) = delete;
+  ~TwoLoops() { kill(host.network.other); }
+
+  // The first loop has only its visits.
+  void download_from_second(std::size_t rate, Duration span) {
+    ASSERT_FALSE(heard_.talkers.empty());
+    for (; span > 0s; span -= 100ms) {
+      host.network.other.process->defer([this, rate] {
+        for (Talker* talker : heard_.talkers) talker->say(rate * 100 / heard_.talkers.size());
+      });
+      host.download(0, 100ms);
+    }
+  }
+  bool both_use(std::size_t place) {
+    const bool first_does = host.uses(place);
+    const Acting acting(host.network.other.node);
+    const auto trunk = second().guard_trunk(colour_of(IdentityKey(key_).public_key()));
+    return first_does && trunk && trunk->guard().id == host.guards[place]->history.id;
+  }
+
+  LoadedHost host;
+
+ private:
+  Secret draw_key() {
+    const Acting acting(host.network.host.node);
+    const auto colour = [](const Secret& key) { return colour_of(IdentityKey(key).public_key()); };
+    Random random(2);
+    auto key = random.draw<Secret>();
+    while (colour(key) != colour(host.network.services[0])) key = random.draw<Secret>();
+    return key;
+  }
+  Origin& second() { return inside<Host>(host.network.other).origin(); }
+
+  const Secret key_ = draw_key();
+  Heard heard_;
+};
+
+TEST(SeveralLoops, LeaveALateGuardTogetherAndReturnTogether) {
+  for (std::uint64_t seed = 1; seed <= seeds(2); ++seed) {
+    TwoLoops loops(seed);
+    loops.host.freeze_authority();
+    loops.download_from_second(100, 15s);
+    loops.host.delay(0, 150ms);
+    loops.download_from_second(100, 10s);
+    EXPECT_TRUE(loops.both_use(1)) << "seed " << seed;
+
+    loops.host.delay(0, 2ms);
+    loops.host.network.run_for(2min);
+    EXPECT_TRUE(loops.both_use(0)) << "seed " << seed;
+  }
+}
+
+TEST(SeveralLoops, AreNotMovedByALoadThatOnlyOneOfThemCarries) {
+  for (std::uint64_t seed = 1; seed <= seeds(3); ++seed) {
+    TwoLoops loops(seed);
+    loops.host.freeze_authority();
+    loops.host.guards[0]->node.machine.set_line({.up_mbit = 4, .down_mbit = 4});
+    loops.download_from_second(20, 10s);
+    loops.download_from_second(1000, 20s);
+    EXPECT_THAT(loops.host.log, testing::Not(testing::Contains(testing::HasSubstr("is late"))))
+        << "seed " << seed;
+  }
+}
+
+// Its load is then unknown, and may be why.
+TEST(SeveralLoops, StayWithALateGuardWhileOneOfThemStandsStill) {
+  TwoLoops loops(1);
+  loops.host.freeze_authority();
+  loops.host.network.other.process->freeze(true);
+  loops.host.delay(0, 150ms);
+  loops.host.download(0, 10s);
+  EXPECT_TRUE(loops.host.uses(0));
+}
+
+// A client or a host that has its guards, and starts while `strike` has its way with the network.
+template <class Inside>
+class NewNode {
+ public:
+  NewNode(std::uint64_t seed, const std::function<void(SmallNetwork&, const Pins&)>& strike)
       : network_(seed) {
-    const Client::Options options{.origin = {.network = network_.cast.network, .state = kState}};
-    launch<Client>(network_.other, options);
+    launch<Inside>(network_.other, options());
     network_.run_for(5s);
-    const Pins pins = inside<Client>(network_.other).origin().pins();
+    const Pins pins = inside<Inside>(network_.other).origin().pins();
     kill(network_.other);
     network_.cast.members.front().process->freeze(true);
     strike(network_, pins);
     network_.run_for(5s);
-    launch<Client>(network_.other, options);
+    launch<Inside>(network_.other, options());
+    network_.other.node.machine.stack().on_dial = [this](const Node& to) { dialled.insert(&to); };
     network_.other.node.on_log = [this](log::Level /*level*/, std::string_view line) {
       has_left_guard |= line.starts_with("a guard is late");
     };
   }
-  NewClient(const NewClient&) = delete;
-  NewClient& operator=(const NewClient&) = delete;
-  ~NewClient() {
+  NewNode(const NewNode&) = delete;
+  NewNode& operator=(const NewNode&) = delete;
+  ~NewNode() {
+    network_.other.node.machine.stack().on_dial = [](const Node& /*to*/) {};
     network_.other.node.on_log = [](auto...) {};
   }
 
   bool is_ready_after(Duration span) {
     network_.run_for(span);
     const Acting acting(network_.other.node);
-    return !inside<Client>(network_.other).origin().trouble();
+    return !inside<Inside>(network_.other).origin().trouble();
   }
 
+  std::set<const Node*> dialled;
   bool has_left_guard = false;
 
  private:
+  typename Inside::Options options() const {
+    if constexpr (std::is_same_v<Inside, Host>) {
+      return {.network = network_.cast.network, .state = kState};
+    } else {
+      return {.origin = {.network = network_.cast.network, .state = kState}};
+    }
+  }
+
   SmallNetwork network_;
 };
 
-// A known issue.
-TEST(StarvedGuard, CanKeepAClientThatIsNotYetReady) {
-  bool all_ready = true;
-  for (std::uint64_t seed = 1; seed <= seeds(4); ++seed) {
-    NewClient client(seed, [](SmallNetwork& network, const Pins& pins) {
+template <class Inside>
+class ANewNode : public testing::Test {};
+using Origins = testing::Types<Client, Host>;
+TYPED_TEST_SUITE(ANewNode, Origins);
+
+TYPED_TEST(ANewNode, LeavesAGuardThatIsShortOfPackets) {
+  for (std::uint64_t seed = 1; seed <= seeds(3); ++seed) {
+    NewNode<TypeParam> node(seed, [](SmallNetwork& network, const Pins& pins) {
       network.relay(pins.guards[0].pins[0].id).node.machine.set_line({.packets = 8});
     });
-    all_ready &= client.is_ready_after(6s);
+    EXPECT_TRUE(node.is_ready_after(10s)) << "seed " << seed;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(all_ready), "all_ready");
 }
 
-TEST(StarvedGuard, IsNotBlamedWhenVanguardsHoldUpTheFirstStem) {
+TYPED_TEST(ANewNode, LeavesAGuardThatHardlyRuns) {
+  for (std::uint64_t seed = 1; seed <= seeds(3); ++seed) {
+    NewNode<TypeParam> node(seed, [](SmallNetwork& network, const Pins& pins) {
+      network.throttle(pins.guards[0].pins[0].id, 24h, 1500ms, 200us);
+    });
+    EXPECT_TRUE(node.is_ready_after(10s)) << "seed " << seed;
+  }
+}
+
+TYPED_TEST(ANewNode, DoesNotBlameItsGuardWhenVanguardsHoldUpItsFirstStem) {
   for (std::uint64_t seed = 1; seed <= seeds(2); ++seed) {
-    NewClient client(seed, [](SmallNetwork& network, const Pins& pins) {
+    NewNode<TypeParam> node(seed, [](SmallNetwork& network, const Pins& pins) {
       for (const auto& pin : pins.vanguards.pins) network.relay(pin.id).node.machine.set_delay(2s);
     });
-    EXPECT_FALSE(client.is_ready_after(4s)) << "seed " << seed;
-    client.is_ready_after(20s);
-    EXPECT_FALSE(client.has_left_guard) << "seed " << seed;
+    EXPECT_FALSE(node.is_ready_after(4s)) << "seed " << seed;
+    node.is_ready_after(20s);
+    EXPECT_FALSE(node.has_left_guard) << "seed " << seed;
+  }
+}
+
+// With slow vanguards too, so that its guards are timed.
+TYPED_TEST(ANewNode, DialsNoOtherGuardOverALongThinLine) {
+  for (std::uint64_t seed = 1; seed <= seeds(4); ++seed) {
+    NewNode<TypeParam> node(seed, [seed](SmallNetwork& network, const Pins& pins) {
+      network.other.node.machine.set_delay(seed % 2 == 0 ? 150ms : 300ms);
+      network.other.node.machine.set_line({.up_mbit = 0.25, .down_mbit = 0.25});
+      for (const auto& pin : pins.vanguards.pins)
+        network.relay(pin.id).node.machine.set_delay(400ms);
+    });
+    EXPECT_TRUE(node.is_ready_after(30s)) << "seed " << seed;
+    EXPECT_EQ(node.dialled.size(), 2U) << "seed " << seed;
   }
 }
 

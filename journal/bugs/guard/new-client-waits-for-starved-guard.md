@@ -6,12 +6,23 @@
 
 **Cause.** The guard answered now and then, so it was never silent. Nor was it held to be late, for four reasons. No visit was waiting. Hardly an echo was sent. The link's quickest round trip was itself timed in the stall, and three more were excused on top. And a guard that rations was excused outright.
 
-**Open. One fix was built, and taken out.** It is [the patch](new-client-waits-for-starved-guard.patch), which applies to the commit that added it. Once its first stem of a colour has taken 2 s, a node keeps timing the guard, and counts an unanswered handshake as an owed echo. It takes the guard to be at most 150 ms away, and rationing is no excuse.
-The trial is the usual one, so the second guard must be prompt, and must not ration. A refusal is an answer, and moves nothing. No far side has been reached in that colour, so none can have chosen the load; the other colour's load still rules a move out.
+**Fix.** `StartWatch` pings the guard once a colour's first stem has taken 2 s, at a client or a host. A kernel acknowledges for a program that does not run, so it takes the guard's distance from TCP.
+From 5 s on, the next guard gets the usual trial if the pings have been overdue for 1.5 s in all, plus six of the line's round trips. No one ping counts for over 1 s, and the other links' cells excuse as much as they would take at 100 kbit/s.
+A pool that has never worked also ends its rest when its guard changes: a refusal by the old guard cost up to 8 s.
 
-**Result.** In the same case, all 1,200 were ready within 7 s in one run, and within 11 s in another, on a busy machine.
+**What failed.**
 
-**Why it went.** Another model tester started clients on lines of 300 ms and 256 or 512 kbit/s, among well relays. All 12 showed their addresses to further guards, where none of 8 did with 0.5.0. A node's own line must move nothing.
-By reading, `may_dial` returned before it asked whether the node's own cells explain the delay, and the cap of 150 ms adds to that. A second try must keep that question, and have such a line among its tests.
+| Try | The slowest of 1,200 | A client's own line |
+|---|---|---|
+| Echoes, with the guard taken to be at most 150 ms away ([the patch](new-client-waits-for-starved-guard.patch), for 2a260991) | 7 and 11 s | All 12 on 300 ms and 256 or 512 kbit/s dialled more guards. It was in for an hour |
+| Echoes, with up to 1 s excused, and the node's own cells | 18 and 21 s | Not tried. A guard that refuses the trunk returns no echo |
+| Pings, in fixed rounds of 2.5 s | 12 s | Not tried |
+| Pings, overdue for 1.5 s in all | 13 s, and the next 8 | None of those dialled. Three more than before did, of 12 on worse lines, whose queues hold one packet |
+| That, plus six round trips, and 1 s for each ping | 12 s | None of 16 on those worse lines dialled. Before any change, 3 or more did |
+| That, and the pool's rest ends | 8 s | |
 
-**Tests.** `StarvedGuard.CanKeepAClientThatIsNotYetReady` is expected to fail. `IsNotBlamedWhenVanguardsHoldUpTheFirstStem` holds what must not change.
+Pings alone missed a guard whose *line* is starved, since any frame ends the wait. So a queue that TCP shows counts too, unless the node's other links meet it.
+
+**Cost.** A node that starts behind a late guard shows its address to its second, and so does one that starts in an overload, if its guard's pongs are late too. A proxy's delay is never taken for the guard's, but that of a middlebox which answers TCP itself can be, if the first stem takes 5 s.
+
+**Tests.** `ANewNode.LeavesAGuardThatHardlyRuns` and `LeavesAGuardThatIsShortOfPackets`. `DialsNoOtherGuardOverALongThinLine` and `DoesNotBlameItsGuardWhenVanguardsHoldUpItsFirstStem` hold what must not change.

@@ -61,6 +61,26 @@ TEST_F(PinChoiceTest, ALateGuardIsUsedBeforeTheThird) {
   EXPECT_EQ(current(), guard(2));
 }
 
+TEST_F(PinChoiceTest, TheThirdStandsInForASilentGuardOnlyAfterATrialAndUntilThatAnswers) {
+  choice.pass_over(guard(0), 2min, false, guard(1).guard);
+  health.note_probe(guard(1), false);
+  clock.advance(2s);
+  EXPECT_EQ(current(), guard(0));
+  ASSERT_NE(choice.alternative(guard(0)), nullptr);
+  EXPECT_EQ(choice.alternative(guard(0))->id, guard(2).guard);
+  choice.pass_over(guard(0), 2min, false, guard(2).guard);
+  EXPECT_EQ(current(), guard(2));
+  health.note_probe(guard(1), true);
+  EXPECT_EQ(current(), guard(1));
+}
+
+TEST_F(PinChoiceTest, AMarkAndASilenceTogetherReachNoThirdGuard) {
+  choice.is_marked_late = [&](const NodeId& pin) { return pin == guard(0).relay; };
+  health.note_probe(guard(1), false);
+  clock.advance(1min);
+  EXPECT_EQ(current(), guard(0));
+}
+
 TEST_F(PinChoiceTest, LatenessBringsNoThirdGuardToAHostThatStatesItsCapacity) {
   choice.set_capacity(2000);
   for (const std::size_t late : {0, 1}) {

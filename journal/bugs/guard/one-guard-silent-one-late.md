@@ -1,0 +1,17 @@
+# With one guard silent and one late, a host had nowhere to go
+
+**Found by** a model, as seed 13 of `starved-machines`.
+
+**How it showed.** The most popular host's first two guards were starved at once. 3,402 of 20,319 visits failed, nearly all as `busy`.
+
+**Cause.** The first was silent, so the second took over. Lateness moved work only between those two.
+
+**Fix.** Once one of the first two has been silent for 2 s, or is down, the third stands in for it. It gets work only by passing a trial, never by a mark or an older hold, and only while the silence lasts.
+A host dials it for that trial and no sooner, or any restart of a guard would show its address to a third relay.
+The late guard has never carried the load, so it is also held to what the silent one lately carried.
+
+**What failed.** The late guard was at first watched only once the third could stand in, which added the two waits. That left 27 failures, against 2.
+
+**Cost.** To reach the third guard, an attacker had to silence two. Now it can silence one and delay the other.
+
+**Tests.** `StarvedGuard.IsLeftForTheThirdWhileTheOtherIsSilent` and `NoCrowdMakesAHostDialItsThirdWhileItsSecondIsDown`, and two in `PinChoiceTest`.
