@@ -23,7 +23,7 @@ A derived ring can be worked out a whole period ahead, and relays of 0.5.0 alrea
 It does: a derived ring needs the ring before it, which the authorities dropped at its expiry. They now keep it until a period after its successor was announced.
 
 A quorum of reports would be allowed to call for that. It takes all of them, since an authority of 0.5.0 would otherwise work out another entry for hours at a time, and the rest would have none to spare.
-That was [not enough](bugs/authority/kept-ring-locks-mixed-roster.md), since a value need not hold the old one's report. More reports than may lie must now also say that every authority keeps rings.
+That was [not enough](bugs/authority/kept-ring-locks-mixed-roster.md), since a value need not hold the old one's report. It now waits for the voted start of `fixes2`, and stops while any report knows of an authority that lacks it.
 
 ## What it costs
 
@@ -36,7 +36,6 @@ These are counted, and not measured.
 
 ## Limits
 
-- Both hosts, and every authority, need this release. Until then the note lasts as long as its ring is listed, which gives 2.5 hours.
-- So it does if the authorities cannot vouch for each other: when one is added, when all restart at once, or when two of four have restarted since another went down.
+- Both hosts, and every authority, need this release, and `fixes2` must have started. Until then the note lasts as long as its ring is listed, which gives 2.5 hours.
 - A derived ring has no catching up, so a note there is lost if the seats that a lookup asks have all lost it.
 - If too few seats answer, the host serves, and goes on asking.

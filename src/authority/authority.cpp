@@ -90,6 +90,7 @@ class Authority::Parts final : Council::World {
     return scanner_ ? scanner_->steps() : std::vector<wire::CapacityStep>();
   }
   wire::LateMarkChanges late_marks() override { return census_.late_marks(); }
+  std::vector<wire::Place> failed_stores() override { return census_.failed_stores(); }
 
   void listen(const Options& options);
   void listen_as(const AuthorityCard& card);

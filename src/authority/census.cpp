@@ -10,6 +10,7 @@
 #include "roster/classes.h"
 #include "roster/parameters.h"
 #include "wire/codec.h"
+#include "wire/fixes2_report.h"
 
 namespace lh {
 namespace {
@@ -279,6 +280,16 @@ wire::LateMarkChanges Census::late_marks() {
   return late_.changes(view_.current(), !slow_ && !doubts_itself());
 }
 
+std::vector<wire::Place> Census::failed_stores() const {
+  std::vector<wire::Place> places;
+  for (wire::Place place = 0; const RelayInfo& relay : view_->relays()) {
+    if (places.size() == wire::Fixes2Report::kMostFailedStores) break;
+    if (relay.up() && seats_.cannot_store(relay.id)) places.push_back(place);
+    ++place;
+  }
+  return places;
+}
+
 // After a cut, all that shares a relay's line has its own repairs to make. If the network's traffic
 // came back at the same moment, that line would fill and stay full.
 // It counts once for each mark, or brief delays could keep a guard down until its users left it.
@@ -316,7 +327,8 @@ void Census::wish_listing(Watched& relay, std::vector<wire::Wish>& wishes) {
 bool Census::has_failed(const RelayInfo& relay) const {
   const bool long_down =
       relay.down_since && view_.now() >= *relay.down_since + view_->calendar().removal_delay();
-  return long_down ? dead(relay.id) : relay.up() && seats_.cannot_store(*view_.current(), relay.id);
+  return long_down ? dead(relay.id)
+                   : relay.up() && seats_.has_long_failed(*view_.current(), relay.id);
 }
 
 void Census::wish_removals(std::vector<wire::Wish>& wishes) const {

@@ -34,6 +34,8 @@ class Census {
   // that are due, so it must be called every second or so.
   std::vector<wire::Wish> wishes(std::span<const wire::Motion> motions);
   wire::LateMarkChanges late_marks();
+  // As in a wire::Fixes2Report.
+  std::vector<wire::Place> failed_stores() const;
   // Whether it misses over a third of the relays, and so marks none down.
   bool doubts_itself() const;
   // Whether it misses that relay, though it marks none down for now.

@@ -8,6 +8,7 @@
 #include "authority/decide.h"
 #include "base/disk.h"
 #include "feed/enrolment.h"
+#include "roster/parameters.h"
 #include "wire/codec.h"
 
 namespace lh {
@@ -28,6 +29,7 @@ constexpr Duration kRepeatIdle = 3s;
 // After a restart: time for relays to check in, and show a newer roster than the disk has.
 constexpr Duration kSilence = 3s;
 constexpr Duration kOutOfTouch = 8s;
+constexpr SoftwareVersion kFirstWithLateMarks{0, 5, 0};
 
 }  // namespace
 
@@ -181,8 +183,7 @@ void Council::receive(const NodeId& from, ByteSpan message) {
       [&](const wire::SignedReport& report) {
         if (report.authority != *index) return;
         // Even one that comes too late for its height shows what the sender runs.
-        colleagues_[from].keeps_rings =
-            report.report.extensions.get<wire::KeepsRings>().has_value();
+        colleagues_[from].lacks_fixes2 = !report.report.extensions.get<wire::Fixes2Report>();
         if (!reports_->add(report)) return;
         colleagues_[from].reported = scheduler_.now();
         auto& motions = colleagues_[from].motions;
@@ -371,6 +372,16 @@ bool Council::entry_due() const {
   return !reached_at_ || now >= *reached_at_ + (awaited ? kEntryEveryForRejoin : kEntryEvery);
 }
 
+// An earlier release works out another entry from the same reports, and the roster needs its vote
+// as soon as any other authority fails.
+bool Council::all_read_late_marks() const {
+  const auto is_earlier = [](const auto& entry) {
+    return entry.second.heard && entry.second.software < kFirstWithLateMarks;
+  };
+  return std::ranges::none_of(colleagues_, is_earlier) ||
+         is_required(view_->state(), Capability::kSteady, view_->time());
+}
+
 void Council::report(bool needed) {
   std::vector<wire::Wish> wishes = world_.wishes();
   std::erase_if(wishes, [this](const wire::Wish& wish) {
@@ -378,16 +389,17 @@ void Council::report(bool needed) {
     return swap != nullptr && obstacle(*swap);
   });
   const wire::SignedReport* sent = reports_->from(*self_);
-  const wire::LateMarkChanges marks = world_.late_marks();
+  const wire::LateMarkChanges marks =
+      all_read_late_marks() ? world_.late_marks() : wire::LateMarkChanges{};
   const bool wanted = needed || !wishes.empty() || !marks.places.empty() || view_->state().draw;
   const bool outdated = sent == nullptr || scheduler_.now() >= reported_at_ + kReportLife;
   const bool is_news = sent != nullptr && (sent->report.wishes != wishes ||
                                            late_marks_in(sent->report).places != marks.places);
   if (!(wanted && outdated) && !is_news) return;
-  const bool all_keep_rings =
-      std::ranges::all_of(colleagues_, [](const auto& entry) { return entry.second.keeps_rings; });
-  const auto own = write_report(view_.chain(), key_, *self_, view_.wall(), std::move(wishes),
-                                world_.capacities(), marks, {.all_do = all_keep_rings});
+  const auto lacks_fixes2 = [](const auto& entry) { return entry.second.lacks_fixes2; };
+  const auto own = write_report(
+      view_.chain(), key_, *self_, view_.wall(), std::move(wishes), world_.capacities(), marks,
+      {std::ranges::any_of(colleagues_, lacks_fixes2), world_.failed_stores()});
   reports_->add_own(own);
   reported_at_ = scheduler_.now();
   reports_changed_ = true;

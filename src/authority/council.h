@@ -30,6 +30,7 @@ class Council final : Agreement::Host {
     // As in a wire::Report.
     virtual std::vector<wire::CapacityStep> capacities() { return {}; }
     virtual wire::LateMarkChanges late_marks() { return {}; }
+    virtual std::vector<wire::Place> failed_stores() { return {}; }
   };
 
   struct Colleague {
@@ -49,7 +50,7 @@ class Council final : Agreement::Host {
     // In its last report, and when that came.
     std::vector<wire::Motion> motions;
     Time reported{};
-    bool keeps_rings = false;
+    bool lacks_fixes2 = false;
   };
 
   // `record` is nothing if the disk has none.
@@ -109,6 +110,7 @@ class Council final : Agreement::Host {
   void think();
   void forget_old_votes();
   bool entry_due() const;
+  bool all_read_late_marks() const;
   void report(bool needed);
 
   Scheduler& scheduler_;

@@ -12,7 +12,7 @@
 #include "roster/parameters.h"
 #include "scanner/capacity_steps.h"
 #include "wire/codec.h"
-#include "wire/kept_rings.h"
+#include "wire/fixes2_report.h"
 
 namespace lh {
 namespace {
@@ -123,6 +123,15 @@ std::vector<RelayInfo> absent_founders(const RosterEdit& edit) {
   return absent;
 }
 
+// Both are in order of id.
+std::vector<RingMember> without(const std::vector<RingMember>& all,
+                                const std::vector<RingMember>& some) {
+  std::vector<RingMember> rest;
+  std::ranges::set_difference(all, some, std::back_inserter(rest), {}, &RingMember::id,
+                              &RingMember::id);
+  return rest;
+}
+
 // Builds one entry. Each step sees the changes before it.
 class Drafter {
  public:
@@ -208,17 +217,26 @@ class Drafter {
     }
   }
 
-  void mark_late_relays() {
-    if (!has_started(state(), Capability::kSteady, state().time)) return;
+  // The relays whose places a quorum of the reports have in that list, in order of place.
+  std::vector<NodeId> named_by_quorum(const auto& places_in) const {
     std::map<wire::Place, std::size_t> tally;
     for (const auto& [index, report, signature] : reports_) {
-      const std::vector<wire::Place> places = late_marks_in(report).places;
+      const std::vector<wire::Place> places = places_in(report);
       for (const wire::Place place : std::set(places.begin(), places.end())) ++tally[place];
     }
+    std::vector<NodeId> ids;
     for (const auto& [place, count] : tally) {
-      if (count < quorum_of(roster_.authorities().size()) || place >= roster_.relays().size())
-        continue;
-      const RelayInfo& relay = *find_by_id(state().relays, roster_.relays()[place].id);
+      if (count >= quorum_of(roster_.authorities().size()) && place < roster_.relays().size())
+        ids.push_back(roster_.relays()[place].id);
+    }
+    return ids;
+  }
+
+  void mark_late_relays() {
+    if (!has_started(state(), Capability::kSteady, state().time)) return;
+    const auto places_in = [](const wire::Report& it) { return late_marks_in(it).places; };
+    for (const NodeId& id : named_by_quorum(places_in)) {
+      const RelayInfo& relay = *find_by_id(state().relays, id);
       make(with_late_mark(relay, !is_late(relay)));
     }
   }
@@ -267,7 +285,8 @@ class Drafter {
   }
 
   void top_up(const Ring& ring) {
-    const bool can_grow = ring.topped_up(edit_.directories(), {}).members() > ring.members();
+    const bool can_grow =
+        ring.topped_up(without(edit_.directories(), left_out()), {}).members() > ring.members();
     if (can_grow && std::ranges::count(periods_, ring.period()) == 0)
       periods_.push_back(ring.period());
   }
@@ -301,21 +320,38 @@ class Drafter {
   }
 
   // Release 0.5.0 would work out another entry, and it may vote though the value lacks its report.
-  // So an honest authority must also say that every other keeps rings.
-  bool all_keep_rings() const {
-    std::size_t witnesses = 0;
-    for (const auto& [index, report, signature] : reports_) {
-      const auto keeps = report.extensions.get<wire::KeepsRings>();
-      if (!keeps) return false;
-      witnesses += keeps->all_do ? 1 : 0;
+  bool goes_by_fixes2() const {
+    const auto allows_it = [](const wire::SignedReport& each) {
+      const auto word = each.report.extensions.get<wire::Fixes2Report>();
+      return word && !word->another_lacks_it;
+    };
+    return has_started(state(), Capability::kFixes2, state().time) &&
+           std::ranges::all_of(reports_, allows_it);
+  }
+
+  // The directories that a draw does without, since they cannot store. They are at most half, and
+  // the rest must fill the usual seats, so no number of false or passing claims can empty a ring.
+  std::vector<RingMember> left_out() const {
+    if (!goes_by_fixes2()) return {};
+    const std::vector<RingMember> all = edit_.directories();
+    const auto places_in = [](const wire::Report& it) {
+      return it.extensions.get<wire::Fixes2Report>().value_or(wire::Fixes2Report{}).failed_stores;
+    };
+    std::vector<RingMember> failed;
+    for (const NodeId& id : named_by_quorum(places_in)) {
+      const RingMember* member = find_by_id(all, id);
+      if (member != nullptr && failed.size() < all.size() / 2) failed.push_back(*member);
     }
-    return witnesses > faults_of(roster_.authorities().size());
+    const auto width = static_cast<std::uint8_t>(state().parameters.usual_seats());
+    while (!failed.empty() && !Ring({.members = without(all, failed), .width = width}).full())
+      failed.pop_back();
+    return failed;
   }
 
   // The last ring is kept for deriving others from, and so is the one before a late ring. Any other
   // is kept for the notes that hosts left on the derived ring before the next was announced.
   void drop_rings() {
-    const bool keeps_notes = all_keep_rings();
+    const bool keeps_notes = goes_by_fixes2();
     const std::vector<RingPtr> rings = edit_.rings;
     for (std::size_t i = 0; i + 1 < rings.size(); ++i) {
       const RingRecord& after = rings[i + 1]->record();
@@ -343,7 +379,11 @@ class Drafter {
     for (const auto& [index, report, signature] : reports_) {
       draw.commitments.push_back({roster_.authorities()[index].id, report.commitment});
     }
+    // And these as down.
+    const std::vector<RingMember> failed = left_out();
+    for (const RingMember& member : failed) make(wire::MarkDown{member.id});
     make(std::move(draw));
+    for (const RingMember& member : failed) make(wire::MarkUp{member.id, member.incarnation});
     for (const RelayInfo& relay : absent) make(relay);
   }
 

@@ -24,7 +24,8 @@ Digest share_for(const Chain& chain, const NodeKey& key, Height height) {
 wire::SignedReport write_report(const Chain& chain, const NodeKey& key, std::size_t self,
                                 WallTime clock, std::vector<wire::Wish> wishes,
                                 std::vector<wire::CapacityStep> capacities,
-                                const wire::LateMarkChanges& marks, wire::KeepsRings keeps_rings) {
+                                const wire::LateMarkChanges& marks,
+                                const wire::Fixes2Report& fixes2) {
   const RosterState& state = chain.roster()->state();
   const Height height = state.height + 1;
   wire::Report report{.height = height,
@@ -33,7 +34,7 @@ wire::SignedReport write_report(const Chain& chain, const NodeKey& key, std::siz
                       .wishes = std::move(wishes),
                       .capacities = std::move(capacities)};
   if (!marks.places.empty()) report.extensions.set(marks);
-  report.extensions.set(keeps_rings);
+  report.extensions.set(fixes2);
   if (state.draw) report.share = share_for(chain, key, state.draw->height);
   const Signature signature = key.sign(kLabel, signed_part(chain, wire::encode(report)).bytes);
   return {static_cast<std::uint8_t>(self), std::move(report), signature};

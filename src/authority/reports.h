@@ -4,7 +4,7 @@
 
 #include "roster/chain.h"
 #include "wire/agreement.h"
-#include "wire/kept_rings.h"
+#include "wire/fixes2_report.h"
 #include "wire/late_marks.h"
 
 namespace lh {
@@ -15,7 +15,7 @@ wire::SignedReport write_report(const Chain& chain, const NodeKey& key, std::siz
                                 WallTime clock, std::vector<wire::Wish> wishes,
                                 std::vector<wire::CapacityStep> capacities = {},
                                 const wire::LateMarkChanges& marks = {},
-                                wire::KeepsRings keeps_rings = {});
+                                const wire::Fixes2Report& fixes2 = {});
 
 // The latest report of each authority for one height, and the entries that values make.
 class Reports {

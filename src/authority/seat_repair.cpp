@@ -27,7 +27,12 @@ void SeatRepair::forget(const NodeId& id) {
   found->second.at = Time::min();
 }
 
-bool SeatRepair::cannot_store(const Roster& roster, const NodeId& id) const {
+bool SeatRepair::cannot_store(const NodeId& id) const {
+  const auto found = heard_.find(id);
+  return found != heard_.end() && found->second.beat.seats.cannot_store;
+}
+
+bool SeatRepair::has_long_failed(const Roster& roster, const NodeId& id) const {
   const auto found = heard_.find(id);
   return found != heard_.end() &&
          found->second.at >= found->second.stored_at + roster.calendar().removal_delay();
@@ -77,8 +82,7 @@ class SeatRepair::Plan {
   // picked, and one that has fallen silent may not be.
   bool may_inherit(const NodeId& id) const { return roster_.up(id) || listing_.contains(id); }
   bool is_able(const NodeId& id) const {
-    const wire::Beat* beat = repair_.recent_beat(id);
-    return roster_.up(id) && beat != nullptr && !beat->seats.cannot_store;
+    return roster_.up(id) && repair_.recent_beat(id) != nullptr && !repair_.cannot_store(id);
   }
 
   bool is_sure(const NodeId& id, Arc arc) const {
@@ -126,10 +130,9 @@ class SeatRepair::Plan {
     std::size_t labelling = 0;
     for (const NodeId& id : ring_.seats(arc)) {
       if (id == failed || !is_sure(id, arc)) continue;
-      const wire::Beat& beat = repair_.heard_.at(id).beat;
-      if (!beat.seats.cannot_store) {
+      if (!repair_.cannot_store(id)) {
         ++storing;
-      } else if (beat.extensions.find(wire::kSealsByLabel)) {
+      } else if (repair_.heard_.at(id).beat.extensions.find(wire::kSealsByLabel)) {
         ++labelling;
       }
     }

@@ -19,8 +19,10 @@ class SeatRepair {
   // Its process may have ended.
   void forget(const NodeId& id);
 
-  // Whether it has said so for the removal delay.
-  bool cannot_store(const Roster& roster, const NodeId& id) const;
+  // By its last beat. No draw takes such a directory, and no seat is passed to it.
+  bool cannot_store(const NodeId& id) const;
+  // Whether it has said so for the removal delay, and so loses the seats that it has.
+  bool has_long_failed(const Roster& roster, const NodeId& id) const;
   // Whether it has lately said that it counts there.
   bool is_sure(const NodeId& id, const ArcOfPeriod& arc, Generation generation) const;
   // `failed` has all the ring's members that have been dead or unable to store for the delay.

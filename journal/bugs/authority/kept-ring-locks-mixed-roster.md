@@ -6,14 +6,15 @@
 
 **Cause.** `drop_rings` kept a ring if all the reports in the value asked for that, and three are a quorum. The two survivors must propose that value for ever, and 0.5.0 works out another entry from it.
 
-**Fix.** The extension carries a flag: the last report that its author had from every other authority had the extension too. A ring is kept only if more reports set it than may lie.
-A report that comes too late for its height counts for the flag, so a slow authority cannot go back to 0.5.0 unseen.
+**The first fix** was a flag in the report: its author has heard every other authority keep rings. A ring was kept only if more reports set it than may lie, which needed no capability.
+It failed in two ways. An authority that went back to 0.5.0 while it was down still stopped the roster, in 1 run of 1. And restarts made the authorities forget each other, and so drop the ring early.
 
-**Considered.** Asking for a report from every authority lets one that is down cost the ring. A voted start would be exact, but takes a capability, and a week.
+**Fix.** Rings are kept only from the voted start of `fixes2`. Until then every entry is the one that 0.5.0 makes, so any authority can go back at any moment.
+After the start, the rule is off while any report says that some authority was last heard without it, since the start needs only three of four. One that has not been heard is taken to have it, so restarts no longer cost the ring.
 
-**Cost.** One byte in each report. An authority forgets the others when it restarts, so a ring goes at the time that 0.5.0 would drop it if all restart at once, or if two of four have restarted since another went down. So it does when an authority is added. That is by reading.
+**Cost.** On a network that is upgraded, notes last 2.5 hours and not 4 for another week, unless the start is voted sooner.
 
-**Left.** An authority that ran this release, and returns as 0.5.0 just when the rest are locked on an entry that keeps a ring, stops the roster as before, until it is upgraded again or the fourth returns. While it is down, nothing tells it from one that will return unchanged. The tester's script, changed so that the authority first runs this release, showed that in its one run. It has no test yet.
+**What cannot be mended.** After the start, an authority may return as 0.5.0 unknown to the rest, just when two are locked on an entry that it cannot work out and the third has died. The roster then waits until it is upgraded, or the third returns.
+The dead one may have had their precommits and published the entry, so the two may sign no other. And while an authority is down, nothing tells whether it will return unchanged. So that holds for any new rule, and is why going back ends with a start.
 
-**Tests.** `Rules.AQuorumKeepsNoRingThatAnAuthorityOfRelease050Drops` and `Voting.AnAuthoritySaysThatAllKeepRingsOnlyIfEachLastReportedSo`. Neither runs an old program.
-The tester's script, with the real 0.5.0, stopped the roster in 2 of 2 runs before the fix, and in none of 5 after it.
+**Tests.** `Rules.EntriesAreThoseOfRelease050UntilFixes2Starts`, `Rules.EntriesAreThoseOfRelease050WhileAnAuthorityIsKnownToRunIt` and `Voting.AnAuthoritySaysIfAnotherLastReportedWithoutFixes2`. None runs an old program.

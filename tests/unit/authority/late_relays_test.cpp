@@ -1,7 +1,6 @@
 #include "authority/late_relays.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "authority/decide.h"
 #include "feed/enrolment.h"
@@ -206,19 +205,6 @@ TEST_F(LateRelaysTest, AMarkedRelayIsAHopOfLastResortButStillASeatOrANewPin) {
   EXPECT_NE(roster_->pick(random_, Purpose::kMiddle, only), nullptr);
   EXPECT_EQ(RosterEdit(*roster_).directories().size(), kPin);
   EXPECT_TRUE(is_drawn(kPin, Purpose::kGuard));
-}
-
-// A known issue: the promise is expected to fail. An authority that cannot vote still reports. If
-// that leaves 0.4.1 as the third voter, the three must work out one entry, and it reads no marks.
-TEST_F(LateRelaysTest, AMarkCanSplitTheVoteWithAnAuthorityOfRelease041) {
-  std::vector<wire::SignedReport> reports(4);
-  for (wire::SignedReport& each : reports) each.report.clock = clock_.wall();
-  const std::size_t changes_by_041 = decide(*roster_, reports).changes.size();
-  for (wire::SignedReport& upgraded : std::span(reports).first(3)) {
-    upgraded.report.extensions.set(wire::LateMarkChanges{Places{1}});
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(decide(*roster_, reports).changes.size(), changes_by_041),
-                          "changes_by_041");
 }
 
 }  // namespace

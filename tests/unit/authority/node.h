@@ -33,6 +33,7 @@ struct Node final : Council::World {
     surroundings.after_a_sync([done, stored = store_now(record)] { done(stored); });
   }
   std::vector<wire::Wish> wishes() override { return wanted; }
+  wire::LateMarkChanges late_marks() override { return marks; }
 
   void stop() {
     council.reset();
@@ -57,6 +58,7 @@ struct Node final : Council::World {
   bool side = false;
   std::chrono::seconds skew{};
   std::vector<wire::Wish> wanted;
+  wire::LateMarkChanges marks;
   // As last seen: its head, and the epoch that it knew to have forked.
   Digest head;
   std::optional<Epoch> knew_of_fork;

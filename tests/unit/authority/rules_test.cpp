@@ -9,6 +9,7 @@
 #include "authority/reports.h"
 #include "authority/status.h"
 #include "roster/classes.h"
+#include "roster/edit.h"
 #include "roster/parameters.h"
 #include "support/manual_scheduler.h"
 #include "support/test_network.h"
@@ -40,7 +41,7 @@ class Rules : public testing::Test {
     all.reserve(3);
     for (std::size_t i = 0; i < 3; ++i) {
       all.push_back(write_report(network_.chain, network_.keys[i], i, clock_.wall(), wishes, {}, {},
-                                 {.all_do = i < say_all_keep_rings_}));
+                                 {i < know_of_050_, census_.failed_stores()}));
       if (i < reports_of_050_) all.back().report.extensions = {};
     }
     return all;
@@ -67,6 +68,29 @@ class Rules : public testing::Test {
     }
     return beat;
   }
+  RingPtr next_ring() {
+    const Period before = ring()->period();
+    while (ring()->period() == before) run(1s);
+    return ring();
+  }
+  void fail_store(const NodeId& id) {
+    cannot_store_.insert(id);
+    unsure_.insert(id);
+  }
+  // For three periods, with a store that has failed. That release reads no extension of fixes2's.
+  void expect_the_entries_of_release_050() {
+    found(30);
+    fail_store(ring()->seats(0)[0]);
+    for (Duration passed{}; passed < 30min; passed += 1s) {
+      clock_.advance(1s);
+      for (const auto& [id, description] : relays_) census_.beat(id, beat_of(id));
+      std::vector<wire::SignedReport> three = next_reports();
+      const Decision decision = decide(roster(), three);
+      for (wire::SignedReport& each : three) each.report.extensions = {};
+      ASSERT_EQ(wire::encode(decide(roster(), three).changes), wire::encode(decision.changes));
+      ASSERT_EQ(view_.adopt(network_.extend(decision.time, decision.changes)), Adoption::kAdopted);
+    }
+  }
   const Roster& roster() const { return *view_.current(); }
   RingPtr ring() const { return roster().ring(roster().calendar().period_at(view_.now())); }
   NodeId some_relay(std::size_t index = 0) const { return roster().relays().at(index).id; }
@@ -88,7 +112,7 @@ class Rules : public testing::Test {
   std::vector<wire::Change> changes_;
   std::set<NodeId> cannot_store_;
   std::size_t reports_of_050_ = 0;
-  std::size_t say_all_keep_rings_ = 3;
+  std::size_t know_of_050_ = 0;
 };
 
 class PublicRules : public Rules {
@@ -145,8 +169,6 @@ TEST_F(Rules, RingsComeHalfAPeriodAheadAndGoWhenTheyExpire) {
 }
 
 TEST_F(Rules, ARingIsKeptForNotesUntilAPeriodAfterTheNextWasAnnounced) {
-  // The third has just restarted, and has not heard from the fourth.
-  say_all_keep_rings_ = 2;
   found();
   const Calendar calendar = roster().calendar();
   const Period first = ring()->period();
@@ -299,39 +321,72 @@ TEST_F(Rules, SoIsOneThatCannotStore) {
   EXPECT_FALSE(ring()->has(seats[0]));
 }
 
-// A known issue: the promise is expected to fail.
-TEST_F(Rules, TheNextRingCanSeatThreeWhoseStoresFailedOneByOne) {
+TEST_F(Rules, TheNextRingSeatsNoneOfThreeWhoseStoresFailedOneByOne) {
   found(30);
   const auto seats = ring()->seats(0);
   for (const NodeId& failed : std::span(seats).first(3)) {
-    cannot_store_.insert(failed);
-    unsure_.insert(failed);
+    fail_store(failed);
     run(90s);
     ASSERT_TRUE(ring()->arcs_of(failed).empty());
   }
-  const Period before = ring()->period();
-  while (ring()->period() == before) run(1s);
-  run(3min);
-  std::size_t stuck = 0;
-  for (std::size_t arc = 0; arc < ring()->arcs(); ++arc) {
-    const auto has_failed = [this](const NodeId& id) { return cannot_store_.contains(id); };
-    if (std::ranges::count_if(ring()->seats(static_cast<Arc>(arc)), has_failed) == 3) ++stuck;
+  const RingPtr drawn = next_ring();
+  EXPECT_EQ(drawn->width(), 7U);
+  for (const NodeId& failed : cannot_store_) {
+    EXPECT_FALSE(drawn->has(failed));
+    EXPECT_TRUE(roster().up(failed));
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stuck, 0U), "stuck");
+  EXPECT_EQ(drawn->arcs(), 7U);
+  cannot_store_.clear();
+  EXPECT_EQ(next_ring()->arcs(), 10U) << "they can store again";
 }
 
-// The fourth authority has not reported, and may run 0.5.0. It must work out the same entry, though
-// it reads no word of keeping rings, and though one of the three lies about it.
-TEST_F(Rules, AQuorumKeepsNoRingThatAnAuthorityOfRelease050Drops) {
-  say_all_keep_rings_ = 1;
-  found();
-  for (Duration passed{}; passed < 30min; passed += 1s) {
-    run(1s);
-    std::vector<wire::SignedReport> three = next_reports();
-    const Bytes changes = wire::encode(decide(roster(), three).changes);
-    for (wire::SignedReport& each : three) each.report.extensions = {};
-    ASSERT_EQ(wire::encode(decide(roster(), three).changes), changes);
-  }
+TEST_F(Rules, ADrawLeavesOutFailedStoresOnlyWhileTheRestFillSevenSeats) {
+  found(27);
+  const auto members = ring()->record().members;
+  ASSERT_EQ(members.size(), 9U);
+  for (const RingMember& member : std::span(members).first(4)) cannot_store_.insert(member.id);
+  const RingPtr drawn = next_ring();
+  EXPECT_EQ(drawn->arcs(), 7U);
+  EXPECT_EQ(drawn->width(), 7U);
+  for (const RingMember& member : std::span(members).subspan(4)) EXPECT_TRUE(drawn->has(member.id));
+}
+
+TEST_F(Rules, ADrawLeavesOutAtMostHalfOfTheDirectories) {
+  found(60);
+  ASSERT_EQ(ring()->arcs(), 20U);
+  for (const RingMember& member : ring()->record().members) cannot_store_.insert(member.id);
+  EXPECT_EQ(next_ring()->arcs(), 10U);
+}
+
+TEST_F(Rules, FewerThanAQuorumKeepNoDirectoryOutOfADraw) {
+  found(30);
+  const Period coming = next(ring()->period());
+  const auto drawn_if_so_many_lie = [&](std::size_t liars) {
+    std::vector<wire::SignedReport> three = reports({wire::AnnounceRing{coming}});
+    wire::Fixes2Report lie;
+    for (wire::Place place = 0; place < 100; ++place)
+      lie.failed_stores.insert(lie.failed_stores.end(), 3, place);
+    for (wire::SignedReport& each : std::span(three).first(liars)) each.report.extensions.set(lie);
+    RosterEdit edit(roster());
+    for (const wire::Change& change : decide(roster(), three).changes) edit.apply(change);
+    return edit.state.draw.value().members.size();
+  };
+  clock_.advance(roster().calendar().announcement(coming) - clock_.wall());
+  EXPECT_EQ(drawn_if_so_many_lie(2), 10U);
+  EXPECT_EQ(drawn_if_so_many_lie(3), 7U);
+}
+
+// Any authority may go back to 0.5.0 at any moment, and must then sign what the others are locked
+// on.
+TEST_F(Rules, EntriesAreThoseOfRelease050UntilFixes2Starts) {
+  motions_ = {wire::SetParameter{kStartOfFixes2, kNever}};
+  expect_the_entries_of_release_050();
+}
+
+// The fourth has not reported, and only one of the three still knows what it runs.
+TEST_F(Rules, EntriesAreThoseOfRelease050WhileAnAuthorityIsKnownToRunIt) {
+  know_of_050_ = 1;
+  expect_the_entries_of_release_050();
 }
 
 TEST_F(Rules, SeatsThatCannotStoreStillCountTowardsAFetch) {

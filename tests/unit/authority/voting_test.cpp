@@ -5,7 +5,9 @@
 #include <deque>
 #include <set>
 
+#include "authority/decide.h"
 #include "authority/withdrawals.h"
+#include "roster/parameters.h"
 #include "support/manual_scheduler.h"
 #include "support/test_network.h"
 #include "unit/authority/node.h"
@@ -27,11 +29,12 @@ class Voting : public testing::Test, public Node::Surroundings {
     auto decoded = wire::decode<wire::AgreementMessage>(bytes).value();
     if (std::holds_alternative<wire::Vote>(decoded) && losing_votes_) return;
     if (auto* sent = std::get_if<wire::SignedReport>(&decoded)) {
-      says_all_keep_rings_[from.index] =
-          sent->report.extensions.get<wire::KeepsRings>().value().all_do;
+      last_reports_[from.index] = sent->report;
       // This spoils the signature, so the report is in no value, like one that always comes late.
       if (from.index == runs_050_) sent->report.extensions = {};
     }
+    auto* status = std::get_if<wire::Status>(&decoded);
+    if (status != nullptr && from.index == runs_041_) status->software = {0, 4, 1};
     Node& target = nodes_[index_of(to)];
     const NodeId sender = network_.keys[from.index].public_key();
     timers_.emplace_back(clock_).start(delay_, [&target, sender, message = wire::encode(decoded)] {
@@ -77,6 +80,11 @@ class Voting : public testing::Test, public Node::Surroundings {
     clock_.advance(Withdrawals::kPatience + 1s);
     return said;
   }
+  // After a while: how many of the first three say so in their reports.
+  std::ptrdiff_t reporting(const std::function<bool(const wire::Report&)>& says) {
+    clock_.advance(30s);
+    return std::ranges::count_if(std::span(last_reports_).first(3), says);
+  }
   const Roster& roster() const { return *nodes_[kProposer].view->current(); }
   bool carried() const { return !roster().state().rulings.empty(); }
 
@@ -91,7 +99,8 @@ class Voting : public testing::Test, public Node::Surroundings {
   Duration delay_ = 10ms;
   bool losing_votes_ = false;
   std::optional<std::size_t> runs_050_;
-  std::array<bool, 4> says_all_keep_rings_{};
+  std::optional<std::size_t> runs_041_;
+  std::array<wire::Report, 4> last_reports_;
 };
 
 TEST_F(Voting, TheVoteOfAnAuthorityThatFellSilentIsNotCounted) {
@@ -152,27 +161,43 @@ TEST_F(Voting, AnEntryFromBeforeARestartDoesNotShowThatAVoteIsWithdrawn) {
   EXPECT_EQ(answer(), WithdrawalOutcome::kUnknown);
 }
 
-TEST_F(Voting, AnAuthoritySaysThatAllKeepRingsOnlyIfEachLastReportedSo) {
-  const auto witnesses = [this] {
-    clock_.advance(30s);
-    return std::ranges::count(std::span(says_all_keep_rings_).first(3), true);
+TEST_F(Voting, AnAuthoritySaysIfAnotherLastReportedWithoutFixes2) {
+  const auto warns = [](const wire::Report& report) {
+    return report.extensions.get<wire::Fixes2Report>().value().another_lacks_it;
   };
-  for (std::size_t i = 0; i < 3; ++i) start(i);
-  EXPECT_EQ(witnesses(), 0) << "the fourth has never reported";
+  for (std::size_t i = 0; i < 4; ++i) start(i);
+  EXPECT_EQ(reporting(warns), 0);
   runs_050_ = 3;
-  start(3);
-  EXPECT_EQ(witnesses(), 0);
+  EXPECT_EQ(reporting(warns), 3) << "it has gone back";
   runs_050_.reset();
-  EXPECT_EQ(witnesses(), 3);
+  EXPECT_EQ(reporting(warns), 0);
   runs_050_ = 3;
-  EXPECT_EQ(witnesses(), 0) << "it has gone back";
-  runs_050_.reset();
-  EXPECT_EQ(witnesses(), 3);
+  EXPECT_EQ(reporting(warns), 3);
   nodes_[3].stop();
-  EXPECT_EQ(witnesses(), 3) << "it is only down";
-  nodes_[0].stop();
-  start(0);
-  EXPECT_EQ(witnesses(), 2) << "the first has forgotten it";
+  EXPECT_EQ(reporting(warns), 3) << "it may return as it was";
+}
+
+// It reads no marks, and would be the third voter as soon as another failed.
+TEST_F(Voting, NoAuthorityAsksForALateMarkBesideOneOfRelease041UntilSteadyIsRequired) {
+  const auto asks = [](const wire::Report& it) { return !late_marks_in(it).places.empty(); };
+  for (std::size_t i = 0; i < 3; ++i) {
+    nodes_[i].marks.places = {1};
+    start(i);
+  }
+  EXPECT_EQ(reporting(asks), 3) << "the fourth is only down";
+  runs_041_ = 3;
+  start(3);
+  EXPECT_EQ(reporting(asks), 0);
+  runs_041_.reset();
+  EXPECT_EQ(reporting(asks), 3) << "it has been upgraded";
+  runs_041_ = 3;
+  EXPECT_EQ(reporting(asks), 0);
+  nodes_[3].stop();
+  EXPECT_EQ(reporting(asks), 0) << "it may return as it was";
+  const wire::SetParameter require{key_for(ParameterKey::kRequire, Capability::kSteady), kSoon};
+  for (std::size_t i = 0; i < 3; ++i) nodes_[i].wanted = {wire::Motion(require)};
+  clock_.advance(roster().parameters().settling);
+  EXPECT_EQ(reporting(asks), 3);
 }
 
 }  // namespace

@@ -145,7 +145,7 @@ void World::agree() {
       restarts.emplace_back(wire::MarkUp{line.id, machine.enrolled->second});
       continue;
     }
-    if (line.up() ? !repair_.cannot_store(roster(), line.id)
+    if (line.up() ? !repair_.has_long_failed(roster(), line.id)
                   : scheduler.wall() < *line.down_since + calendar().removal_delay())
       continue;
     failed.push_back(line.id);
