@@ -104,14 +104,15 @@ std::uint64_t Quota::left_today() const {
 
 void Quota::correct_date(WallTime confirmed) {
   const Duration start = confirmed.time_since_epoch() - (scheduler_.now() - started_);
-  if (start_date_ < start + 24h) return;
+  if (std::chrono::abs(start_date_ - start) < 24h) return;
   const std::int64_t false_day = today();
   start_date_ = start;
   const std::int64_t true_day = today();
-  // Tomorrow may be a true day, by a clock that was only seconds ahead.
   for (const auto& [day, bytes] : std::exchange(days_, {})) {
-    days_[day > true_day + 1 ? std::max<std::int64_t>(day - (false_day - true_day), 0) : day] +=
-        bytes;
+    // A slow clock may have dated any of them. Tomorrow may be a true day, by a clock that was only
+    // seconds ahead.
+    const bool is_false = false_day < true_day || day > true_day + 1;
+    days_[is_false ? std::max<std::int64_t>(day - (false_day - true_day), 0) : day] += bytes;
   }
   save();
 }

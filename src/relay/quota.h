@@ -25,7 +25,7 @@ class Quota {
   bool used_up() const { return used_up_; }
   // Nothing is left for today. A part is kept for each later day, so that no burst can spend those.
   bool spent() const { return spent_; }
-  // Takes back the days that a wall clock skipped which was ahead at this start, or an earlier one.
+  // Dates anew what was counted by a wall clock that was wrong at this start, or an earlier one.
   void correct_date(WallTime confirmed);
   // Every second.
   Callback<> on_count;

@@ -169,11 +169,12 @@ TEST_F(QuotaTest, DaysThatWereCountedUnderAFalseDateKeepTheirAges) {
   EXPECT_FALSE(quota_->spent());
 }
 
-// A known issue: the promise is expected to fail.
-TEST_F(QuotaTest, AStartWithTheClockFarBehindCanWipeWhatItUsed) {
+TEST_F(QuotaTest, AStartWithTheClockFarBehindWipesNothingOnceTheNetworkTellsTheDate) {
   const WallTime date = scheduler_.wall();
   scheduler_.wall_at_start -= 60 * 24h;
   restart();
+  traffic_.received = kMost / 4;
+  scheduler_.advance(1s);
   quota_->correct_date(date);
   traffic_.received = kMost / 2;
   scheduler_.advance(1s);
@@ -182,7 +183,9 @@ TEST_F(QuotaTest, AStartWithTheClockFarBehindCanWipeWhatItUsed) {
   scheduler_.wall_at_start += 60 * 24h;
   restart();
   quota_->correct_date(scheduler_.wall());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(quota_->used(), used), "used");
+  EXPECT_EQ(quota_->used(), used);
+  scheduler_.stall(33 * 24h);
+  EXPECT_EQ(quota_->used(), 0U);
 }
 
 TEST_F(QuotaTest, AMonthThatTheNetworkConfirmsHasPassed) {
