@@ -117,6 +117,13 @@ bool Lookup::misses_period_after(const Search& search) const {
          std::ranges::none_of(parts_, is_later);
 }
 
+// After a blackout every node's time lags, and only wall clocks say by how much. This node's own
+// may be the wrong one. A visit goes on, since the service itself confirms what it finds.
+bool Lookup::may_have_expired(const Search& search) const {
+  return context_.request.purpose == Purpose::kFetch && !rings_.view().time_confirmed() &&
+         search.seems_expired();
+}
+
 // With no new entries, a node that was switched off has only its wall clock to say for how long.
 void Lookup::heed_directories() {
   if (supposed_ || rings_.view().time_confirmed()) return;
@@ -200,6 +207,7 @@ std::optional<LookupResult> Lookup::result() const {
     const auto& result = search->result();
     if (!result) return std::nullopt;
     if (result->outcome == Outcome::kFound) {
+      if (may_have_expired(*search)) return LookupResult{};
       LookupResult found = *result;
       found.later_unknown =
           (failure && failure->outcome != Outcome::kNotFound) || misses_period_after(*search);

@@ -39,6 +39,7 @@ class Lookup {
   void cover(Period period);
   bool is_outlived(const Search& search) const;
   bool misses_period_after(const Search& search) const;
+  bool may_have_expired(const Search& search) const;
   void heed_directories();
   void step();
   std::optional<Time> seconded(const Fetched& hint) const;

@@ -323,6 +323,7 @@ void Search::take(const NodeId& id, const std::optional<Bytes>& bytes) {
   }
   if (shown->descriptor.empty() || consider(*shown)) {
     asked.standing = shown->standing;
+    asked.seems_expired = shown->extensions.find(wire::kSeemsExpired).has_value();
     asked.showed = shown->descriptor.empty() ? Asked::Showed::kNothing : Asked::Showed::kDescriptor;
     if (persistent()) asked.knows = descriptor_digest(shown->descriptor);
   } else {
@@ -407,6 +408,11 @@ bool Search::period_over(std::size_t witnesses) const {
     return asked.present || (asked.standing && asked.standing->period_over);
   };
   return std::cmp_greater_equal(std::ranges::count_if(asked_, said_so), witnesses);
+}
+
+bool Search::seems_expired() const {
+  const auto said_so = [](const Asked& asked) { return asked.present || asked.seems_expired; };
+  return std::cmp_greater_equal(std::ranges::count_if(asked_, said_so), context_.rings.k());
 }
 
 std::optional<Period> Search::present_period() const {

@@ -143,6 +143,8 @@ class Search {
   bool desperate() const { return desperate_; }
   // So many directories have said that the ring's period is over.
   bool period_over(std::size_t witnesses) const;
+  // By the time or the wall clock of k directories.
+  bool seems_expired() const;
   // Two, unless the arc has only one seat.
   std::size_t witnesses() const { return std::clamp<std::size_t>(seating_.seats.size(), 1, 2); }
   // If k directories have said that it has expired: the latest period that k say has begun.
@@ -164,6 +166,7 @@ class Search {
     // Of its last valid answer.
     std::optional<wire::SeatStanding> standing;
     std::optional<Period> present;
+    bool seems_expired = false;
     // Of the descriptor that it last showed, or was told of.
     Digest knows;
     // Time::max() while it is being told.

@@ -178,6 +178,8 @@ wire::DirectoryReply Directory::show(const wire::RingName& ring, const BlindedKe
   const auto later = unstored_.find({ring, key});
   if (later != unstored_.end() && later->second > held.precedence.generation)
     shown.standing.sure = false;
+  if (context_.rings.calendar().expiry(ring.period) <= context_.rings.view().least_guess())
+    shown.extensions.set(wire::kSeemsExpired, {});
   return shown;
 }
 

@@ -84,4 +84,8 @@ std::vector<WallTime> NetworkClock::guesses() const {
   return times;
 }
 
+WallTime NetworkClock::least_guess() const {
+  return confirmed() ? now() : std::max(now(), std::min(wall() + offset_, wall()));
+}
+
 }  // namespace lh

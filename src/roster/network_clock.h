@@ -40,6 +40,8 @@ class NetworkClock {
   bool in_doubt() const;
   // While unconfirmed: the times later than `now` that the wall clock suggests.
   std::vector<WallTime> guesses() const;
+  // `now`, or while that is unconfirmed, the earliest time that the wall clock allows.
+  WallTime least_guess() const;
   // The wall clock less network time.
   std::chrono::milliseconds error() const { return wall() - now(); }
   WallTime wall() const { return scheduler_.wall() + skew_; }

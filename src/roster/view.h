@@ -50,6 +50,8 @@ class RosterView {
   Duration clock_error() const { return clock_.error(); }
   // Whether recent entries show that `now` is right.
   bool time_confirmed() const { return clock_.confirmed(); }
+  // No earlier than `now`, which lags after a restart until an entry comes. It may be wrong.
+  WallTime least_guess() const { return clock_.least_guess(); }
   // The periods in which to look for a descriptor. The first is network time's. Others follow when
   // no recent entry has been seen and the wall clock names a later one. Each has a `ring`, so this
   // is empty until the network has one.

@@ -84,6 +84,10 @@ using DirectoryRequest = OneOf<Kind<0, GetDescriptor>, Kind<1, PutDescriptor>,
                                Kind<2, AuditDescriptor>, Kind<3, NoteDescriptor>>;
 LH_MESSAGE(DirectoryRequest);
 
+// An empty extension of Shown. The directory's time is not confirmed, and by its wall clock the
+// period has expired.
+inline constexpr ExtensionTag kSeemsExpired = may_ignore(1);
+
 struct Shown {
   SeatStanding standing;
   // Empty if it has none.

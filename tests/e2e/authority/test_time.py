@@ -215,7 +215,6 @@ def test_a_host_whose_clock_was_set_back_is_found_while_the_authorities_are_down
         eventually(lambda: client.curl(f"http://{address}/").stdout == b"hello", "a visit", 10)
 
 
-@known_issue
 def test_a_fetch_gives_nothing_expired_after_a_blackout(lab):
     network = lab.network("--period", "12s", relays=12, authorities=1)
     host, client = lab.host(network, {80: lab.site(PAGE)}), lab.client(network)
@@ -228,10 +227,9 @@ def test_a_fetch_gives_nothing_expired_after_a_blackout(lab):
     network.start(*relays)
     client.start()
 
-    def answer():
-        began, fetched = time.time(), client.ask("fetch", address)
-        return fetched.get("error", "not_found") == "not_found" and (began, fetched)
+    def seats():
+        return [seat for relay in relays for seat in relay.status()["directory"]["seats"]]
 
-    began, fetched = eventually(answer, "an answer from the directories")
-    with promised():
-        assert fetched.get("expires", began) >= began
+    # By their own time, which lags, the descriptor is still owed for a few seconds.
+    eventually(lambda: seats() and all(seat["sure"] for seat in seats()), "the seats to catch up")
+    assert client.ask("fetch", address).get("error") == "no_quorum"

@@ -394,6 +394,45 @@ TEST(Lookup, AFetchWithASlowClockGetsThePresentPeriodOrSaysThatItCannot) {
   }
 }
 
+// Every node restarts from its last entry, and the authorities stay down.
+TEST(Lookup, AFetchGivesADescriptorAfterABlackoutOnlyUntilItExpires) {
+  for (const Duration past_expiry : {-60s, 1s}) {
+    for (const std::chrono::seconds skew : {-1h, 0h, 1h}) {
+      Scene scene({.period = 600s, .into_period = 250s});
+      scene.published();
+      const Period period = scene.period();
+      const auto seats = scene.seats();
+      scene.kill_service();
+      scene.authorities_work = scene.refreshes = false;
+      scene.run(scene.calendar().expiry(period) + past_expiry - 10s - scene.scheduler.wall());
+      for (const World::Node seat : seats) scene.restart(seat, scene.newest());
+      scene.restart_client(scene.newest(), skew);
+      scene.run(10s);
+      EXPECT_EQ(scene.outcome(scene.fetch()),
+                past_expiry > 0s ? Outcome::kNoQuorum : Outcome::kFound);
+    }
+  }
+}
+
+TEST(Lookup, OnlyKDirectoriesMakeADescriptorSeemExpiredAndOnlyToAFetchWhoseTimeIsUnconfirmed) {
+  Scene scene({.period = 600s, .into_period = 250s});
+  scene.published();
+  auto liars = scene.seats();
+  scene.tamper = [&](World::Node relay, wire::DirectoryReply& reply) {
+    auto* shown = std::get_if<wire::Shown>(&reply);
+    if (shown != nullptr && std::ranges::count(liars, relay) > 0)
+      shown->extensions.set(wire::kSeemsExpired, {});
+  };
+  scene.run_signed(10s);
+  EXPECT_EQ(scene.outcome(scene.fetch()), Outcome::kFound);
+  scene.authorities_work = scene.refreshes = false;
+  scene.restart_client(scene.newest(), -1h);
+  EXPECT_EQ(scene.outcome(scene.fetch()), Outcome::kNoQuorum);
+  EXPECT_EQ(scene.outcome(scene.visit()), Outcome::kFound);
+  liars.resize(2);
+  EXPECT_EQ(scene.outcome(scene.fetch()), Outcome::kFound);
+}
+
 TEST(Lookup, FewerThanKDirectoriesCannotMoveOnAFetchWhoseTimeIsUnconfirmed) {
   Scene scene({.relays = 40, .period = 600s, .into_period = 500s});
   scene.published();
