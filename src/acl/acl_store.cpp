@@ -46,6 +46,7 @@ void AclStore::configure(StoredService& found, bool on_trial) {
   StoredHosts copied = found.hosts;
   if (!found.named) copied.named.reset();
   if (!state_.empty() || !restored_) list_.adopt(std::move(found.named).value_or(GuestFile()));
+  if (!hosts_file_) unread_hosts_ = found.hosts;
   const bool restores = has_list && !std::exchange(restored_, true);
   if (restores && !state_.empty()) {
     const auto open = [this](const Path& path, const auto& content) {
@@ -53,7 +54,7 @@ void AclStore::configure(StoredService& found, bool on_trial) {
     };
     record_file_ = open(decisions_file(state_, service_), found.decisions);
     revoked_file_ = open(service_file(state_, service_, ".revoked"), found.revoked);
-    hosts_file_ = open(service_file(state_, service_, ".hosts"), found.hosts);
+    if (!hosts_file_) hosts_file_ = open(service_file(state_, service_, ".hosts"), found.hosts);
   }
   record_->set_service(found.identity->key());
   if (restores) {
@@ -146,7 +147,7 @@ void AclStore::follow_lists() {
 
 void AclStore::store() {
   if (on_trial_ || std::exchange(reviewed_, record_->version()) == record_->version()) return;
-  if (!record_file_) return;
+  if (!record_file_) return store_hosts_alone();
   // First, or a crash could leave a thief's words to be read as if they came under later keys.
   revoked_file_->keep(stored_form(record_->revocations().all()));
   const ClientDecisions decisions = record_->decisions();
@@ -154,6 +155,25 @@ void AclStore::store() {
   for (const auto& [client, key] : list_.allowed()) hosts.named->push_back(key);
   hosts_file_->keep(stored_form(hosts));
   record_file_->keep(stored_form(decisions));
+}
+
+// A service that has no list may get one, and `revoke` must then wait for the hosts that it has
+// met.
+void AclStore::store_hosts_alone() {
+  if (state_.empty() || record_->hosts().size() < 2) return;
+  if (!hosts_file_) {
+    hosts_file_ = std::make_unique<File>(scheduler_, service_file(state_, service_, ".hosts"),
+                                         stored_form(unread_hosts_));
+  }
+  const Digest service = record_->decisions().service;
+  if (unread_hosts_.service != service) unread_hosts_ = {service};
+  // A record bounds them.
+  ClientRecord all;
+  for (const Hosts& some : {unread_hosts_.hosts, record_->hosts()}) {
+    for (const std::uint32_t host : some) all.note_host(host);
+  }
+  unread_hosts_.hosts = all.hosts();
+  hosts_file_->keep(stored_form(unread_hosts_));
 }
 
 // The disk's thread works in order.

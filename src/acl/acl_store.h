@@ -55,6 +55,7 @@ class AclStore {
   void take_edit(const GuestFile& edit);
   void follow_lists();
   void store();
+  void store_hosts_alone();
   void lift(const DhPublic& key);
   void note_refusals(const ClientKeys& struck);
   void when_stored(const DiskDone& done);
@@ -71,6 +72,8 @@ class AclStore {
   bool on_trial_ = false;
   // The record is read when the service first has a list. From then on, memory has the newer one.
   bool restored_ = false;
+  // Until then: what keeps NAME.hosts whole while more hosts are added to it.
+  StoredHosts unread_hosts_;
   std::uint64_t reviewed_ = 0;
   // Those whom it has shut out, and not let in since.
   ClientKeys refused_;

@@ -56,9 +56,9 @@ void read_clients(const Path& state, StoredServices& services) {
   for (StoredService& one : services) {
     if (one.config.key) continue;
     one.named = load_guests(service_file(state, one.config.name, ".clients"));
+    one.hosts = load_hosts(service_file(state, one.config.name, ".hosts"));
     if (!one.config.clients || admits_any_key(one.config.clients)) continue;
     one.revoked = load_revocations(service_file(state, one.config.name, ".revoked"));
-    one.hosts = load_hosts(service_file(state, one.config.name, ".hosts"));
     one.decisions = load_decisions(decisions_file(state, one.config.name));
     one.refused.clear();
     for (const auto& [name, key] : one.named.value_or(GuestFile()).guests)

@@ -173,6 +173,11 @@ class Origin {
     return guard != nullptr &&
            of_colour(contexts_, colour).strain.has_backlog(guard->id, loop_.now());
   }
+  // With the guard in use: see Link. Whatever was sent to this node before then may be on its way.
+  Time in_touch_since(Colour colour) const {
+    const RelayInfo* guard = choice_.current(colour);
+    return guard != nullptr ? links_.in_touch_since(guard->id) : loop_.now();
+  }
   // Whether TCP shows a queue on the link to the guard in use.
   bool has_queue_to_guard(Colour colour) {
     const RelayInfo* guard = choice_.current(colour);

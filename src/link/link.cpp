@@ -24,6 +24,7 @@ constexpr Duration kRostersTurn = 9s;
 // one. Shorter delays are mostly queues, which another ping would only join.
 constexpr Duration kFirstSurprise = 200ms;
 constexpr Duration kSurprise = 1s;
+constexpr Duration kLongGap = 5s;
 constexpr std::uint32_t kPingNumbers = 1 << 30;
 static_assert(kPingNumbers < ProxyWindow::kFirstPing);
 
@@ -252,8 +253,15 @@ Duration Link::wait_if_marked() const {
   return stretched(std::max(kRelaysWait - quiet, kMarkedWait) + 2 * round_trip_);
 }
 
+Time Link::in_touch_since() const {
+  const Time now = links_.loop_.now();
+  return now > last_heard_ + kLongGap ? now : gap_ended_;
+}
+
 void Link::heard() {
-  links_.last_heard_ = last_heard_ = links_.loop_.now();
+  const Time before = std::exchange(last_heard_, links_.loop_.now());
+  links_.last_heard_ = last_heard_;
+  if (last_heard_ > before + kLongGap) gap_ended_ = last_heard_;
   silence_limit_.stop();
   silence_ = {};
   if (const auto claim = std::exchange(claim_, std::nullopt)) {

@@ -63,6 +63,8 @@ class Link final : public CongestionWindow::Member, public std::enable_shared_fr
   void list_holders(std::vector<Holder>& holders);
   bool unused() const { return channels_.empty() && probes_.empty(); }
   Time last_heard() const { return last_heard_; }
+  // Since when it has been heard with no gap of over 5 s. The present, during such a gap.
+  Time in_touch_since() const;
 
  private:
   friend class Channel;
@@ -177,6 +179,7 @@ class Link final : public CongestionWindow::Member, public std::enable_shared_fr
   Silence silence_;
   Timer silence_limit_;
   Time last_heard_;
+  Time gap_ended_ = last_heard_;
   // Only at an origin.
   Throughput throughput_;
   // When the greeting or the ping that is being timed was made.

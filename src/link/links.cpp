@@ -209,6 +209,11 @@ void Links::end_test(const NodeId& id, double rate) {
   if (Link* link = established_link(id)) link->throughput_.end_test(loop_.now(), rate);
 }
 
+Time Links::in_touch_since(const NodeId& id) const {
+  const Link* link = established_link(id);
+  return link != nullptr ? link->in_touch_since() : loop_.now();
+}
+
 std::optional<Duration> Links::quiet_for(const NodeId& id) const {
   const Link* link = established_link(id);
   return link != nullptr ? std::optional(loop_.now() - link->last_heard()) : std::nullopt;

@@ -127,6 +127,8 @@ class Links {
   void time_answer(const NodeId& id, Duration taken);
   // How long ago anything came from a peer, if there is an open link to it.
   std::optional<Duration> quiet_for(const NodeId& id) const;
+  // See Link. The present, if there is none.
+  Time in_touch_since(const NodeId& id) const;
   // Of an origin's open link, or else zeros.
   struct Load {
     NodeId peer;

@@ -169,6 +169,8 @@ class Membership {
   Unconfirmed unheard(Edition asked) const { return lacking(asked, &Sibling::holds); }
   // As far as its record knows, however long gone.
   bool has_other_hosts() const;
+  // It has some, but knows no instance of theirs, so only the directories can say what they did.
+  bool has_only_absent_hosts() const;
   // Takes the other hosts of which no instance answers to be gone for good, and returns them.
   Hosts forget_silent_hosts();
 

@@ -54,6 +54,13 @@ bool Membership::has_other_hosts() const {
   });
 }
 
+bool Membership::has_only_absent_hosts() const {
+  const auto is_own = [this](const auto& held) {
+    return held.first.host == self_.id.host || held.second.is_own_loop;
+  };
+  return std::ranges::all_of(siblings_, is_own) && has_other_hosts();
+}
+
 const Membership::Sibling* Membership::better_listed() const {
   if (!is_private() || !asks_to_share_ || fitness_ == wire::Fitness::kLeaving) return nullptr;
   const Sibling* best = nullptr;
@@ -96,6 +103,8 @@ bool Membership::has_revocations_of(const wire::Knock& knock) const {
 }
 
 void Membership::note_host(const InstanceId& id) {
+  // Or each public service of a host with several loops would have a record to store.
+  if (!record_->has_list() && is_own_loop(id)) return;
   if (id.host != self_.id.host && !record_->is_given_up(id)) record_->note_host(id.host);
 }
 

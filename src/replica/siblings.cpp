@@ -131,7 +131,12 @@ void Siblings::review() {
   membership_.drop_expired(origin_.roster().now());
   const auto& siblings = membership_.siblings();
   std::erase_if(contacts_, [&](const auto& held) { return !siblings.contains(held.first); });
-  const bool is_renewing = renew_lease();
+  serves_alone_ =
+      started_ && membership_.record().has_list() && membership_.has_only_absent_hosts();
+  asks_after_gap_ &= may_have_missed_a_host();
+  // Its guard's pulses then keep a long lookup from passing for another gap.
+  if (asks_after_gap_) origin_.stay_alert(colour_);
+  const bool is_renewing = renew_lease() || asks_after_gap_;
   review_notes();
   if (!membership_.wants_lookup() && !is_lookup_needed()) {
     lookup_timer_.stop();
@@ -185,6 +190,14 @@ Time Siblings::lease_start() const {
   return start;
 }
 
+// A host that starts knocks at this one, unless this one is frozen or its line has stalled. No
+// relay may stop a lone host, so a lookup that has failed on a working line counts too.
+bool Siblings::may_have_missed_a_host() const {
+  if (!serves_alone_) return false;
+  const Time since = origin_.in_touch_since(colour_);
+  return looked_ <= since - kLease && tried_ < since;
+}
+
 bool Siblings::is_lease_refused() const {
   const auto is_out = [this](const auto& held) {
     return held.second.unanswered && synced_with(held.first) <= now() - kLease;
@@ -204,7 +217,9 @@ bool Siblings::holds_lease() {
   const Time half_spent = start + kLease / 2;
   if (!keeps_lease() || (lease_asked_ <= half_spent && half_spent < now())) review_soon();
   lease_asked_ = now();
-  return start > now() - kLease;
+  if (!may_have_missed_a_host()) return start > now() - kLease;
+  if (!std::exchange(asks_after_gap_, true)) review_soon();
+  return false;
 }
 
 // A lease that is in use is always renewed. Of the others, only a few of a host's services' are.
@@ -508,7 +523,8 @@ void Siblings::await_answers(Membership::Edition asked, Awaited done) {
 
 // Apart from the membership's own need. A host may have started while this one was out of touch.
 bool Siblings::is_lookup_needed() const {
-  return lease_wants_lookup_ || (!waiters_.empty() && learned_ < waiters_.back().began);
+  return lease_wants_lookup_ || asks_after_gap_ ||
+         (!waiters_.empty() && learned_ < waiters_.back().began);
 }
 
 Membership::Unconfirmed Siblings::awaited_by(const Waiter& waiter) const {

@@ -42,7 +42,8 @@ class Siblings {
   // Otherwise that is checked now.
   bool is_leader_fresh();
   // Whether it has every revocation that was made over a few seconds ago, on any host: each other
-  // instance has answered a knock since then, or else the directories have. Asking renews that.
+  // instance has answered a knock since then, or else the directories have. One that serves alone
+  // needs their answer only after a gap in which it could have missed a knock. Asking renews that.
   bool holds_lease();
   // Its lease has run out, and neither another instance nor the directories will renew it.
   bool is_lease_refused() const;
@@ -93,6 +94,7 @@ class Siblings {
   void review();
   Time synced_with(const InstanceId& id) const;
   Time lease_start() const;
+  bool may_have_missed_a_host() const;
   bool keeps_lease() const;
   bool may_renew(Time synced);
   // False if it needs none.
@@ -147,6 +149,10 @@ class Siblings {
   // An instance that was dropped as silent may only have paused, with a lease until then.
   Time dropped_lease_end_ = Time::min();
   bool lease_wants_lookup_ = false;
+  // Membership::has_only_absent_hosts, as of the last review, since each read and write asks.
+  bool serves_alone_ = false;
+  // The lease has been refused for `may_have_missed_a_host`, which still holds.
+  bool asks_after_gap_ = false;
   // Set while it waits in the pace's line.
   std::shared_ptr<WatchPace::Watcher> watcher_;
   std::vector<Waiter> waiters_;

@@ -1,15 +1,14 @@
-"""Open bugs: a private host overlooks another that is stopped."""
+"""A private host overlooks no other that is stopped."""
 
 import shutil
 import time
 from contextlib import suppress
 
 from acl.test_revocations import change, key_of
-from harness import eventually, known_issue, promised
+from harness import eventually
 from harness.replicas import Replicas, service_of
 
 
-@known_issue
 def test_revoke_waits_for_a_host_that_was_met_while_the_service_was_public(lab, network, client):
     site = Replicas(lab, network)
     first = site.start("a")
@@ -24,11 +23,9 @@ def test_revoke_waits_for_a_host_that_was_met_while_the_service_was_public(lab, 
     assert first.address
     change(first, "allow", "alice", key_of(site, client.state))
     revoked = change(first, "revoke", "alice", status=None)
-    with promised():
-        assert revoked.returncode != 0
+    assert revoked.returncode != 0
 
 
-@known_issue
 def test_a_host_that_served_alone_passes_no_revoked_byte_as_it_wakes(lab, network):
     site, client = Replicas(lab, network), lab.client(network)
     first = site.start("a", "--private")
@@ -50,5 +47,4 @@ def test_a_host_that_served_alone_passes_no_revoked_byte_as_it_wakes(lab, networ
     time.sleep(1)
     first.resume()
     time.sleep(5)
-    with promised():
-        assert not site.origins["a"].paths["/late"]
+    assert not site.origins["a"].paths["/late"]
