@@ -226,7 +226,7 @@ bool Siblings::holds_lease() {
 bool Siblings::may_renew(Time synced) {
   const Time used_since = std::max(synced + kLease / 2, now() - kLease / 2);
   if (lease_asked_ >= used_since || now() < renews_until_) return true;
-  if (!pace_.may_renew_ahead()) return false;
+  if (!(is_lease_refused() ? pace_.may_retry_lease() : pace_.may_renew_ahead())) return false;
   renews_until_ = now() + kLease / 4;
   return true;
 }

@@ -5,6 +5,7 @@ namespace {
 
 // A thousand services then follow the first in five steps.
 constexpr std::size_t kHurriedByChange = 4;
+constexpr Duration kRestFromRenewing = 2min;
 
 }  // namespace
 
@@ -16,6 +17,14 @@ void WatchPace::line_up(const std::shared_ptr<Watcher>& watcher) {
 void WatchPace::note_change() {
   hurried_ = std::min(hurried_ + kHurriedByChange, line_.size());
   plan();
+}
+
+// If more services ask than it can keep fresh, most renewals would run out unused.
+bool WatchPace::may_renew_ahead() {
+  if (!gate_.is_calm() || scheduler_.now() < renews_ahead_from_) return false;
+  if (may_retry_lease()) return true;
+  renews_ahead_from_ = scheduler_.now() + kRestFromRenewing;
+  return false;
 }
 
 void WatchPace::plan() {

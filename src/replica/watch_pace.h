@@ -23,10 +23,12 @@ class WatchPace {
   void line_up(const std::shared_ptr<Watcher>& watcher);
   // An instance has fallen silent, or has come back.
   void note_change();
-  // Whether one more service may, for the next few seconds, renew a lease that nobody is using.
-  [[nodiscard]] bool may_renew_ahead() {
+  // Whether one more service may, for the next few seconds, try again for a lease that was refused.
+  [[nodiscard]] bool may_retry_lease() {
     return gate_.is_calm() && renewals_.try_spend(scheduler_.now());
   }
+  // The same for renewing one that nobody is using.
+  [[nodiscard]] bool may_renew_ahead();
   // A turn is one check or lookup. Thousands at once would starve each other of circuits, and take
   // that for silence.
   Turnstile& work() { return work_; }
@@ -41,6 +43,7 @@ class WatchPace {
   std::deque<std::weak_ptr<Watcher>> line_;
   Allowance<> turns_{1s, 8};
   Allowance<> renewals_{1s, 8};
+  Time renews_ahead_from_ = Time::min();
   std::size_t hurried_ = 0;
   Timer next_;
 };

@@ -83,6 +83,21 @@ TEST_F(StandbyCost, IsSmallWhileItLivesAndLeavesRoomOnAThinLineWhenItDies) {
   EXPECT_EQ(network.at_client.open, kServices);
 }
 
+TEST_F(StandbyCost, IsSmallWhileTheStreamsAreQuiet) {
+  network.run_for(1min);
+  const std::uint64_t before = bytes_sent();
+  network.run_for(2min);
+  EXPECT_LT(static_cast<double>(bytes_sent() - before) * 8e-6 / 120, 0.13);
+}
+
+TEST_F(StandbyCost, IsAboutOneKnockForEachRequestAfterAQuietMinute) {
+  const Origin& origin = inside<Host>(network.host).origin();
+  chat_for_a_minute();
+  const std::uint64_t before = origin.stems_started();
+  for (int minute = 0; minute < 2; ++minute) chat_for_a_minute();
+  EXPECT_LT(origin.stems_started() - before, 3U * kServices);
+}
+
 // A known issue: the promise is expected to fail. Each service needs a lookup for its lease.
 TEST_F(StandbyCost, CanHoldUpStreamsThatAllSpeakAtOnceAfterItsDeath) {
   kill(network.other);
