@@ -70,14 +70,23 @@ bool create_from_draft(int folder, const Path& path, ByteSpan content) {
   const std::string draft = draft_of_new(path.filename());
   const LockedFile file(folder, draft);
   if (!file || !write_all(file.get(), content)) return false;
-  return rename_new(folder, draft.c_str(), folder, path.filename().c_str()) ||
-         (errno == EOPNOTSUPP && sync_folder(folder) && write_new(path, content));
+  if (rename_new(folder, draft.c_str(), folder, path.filename().c_str()))
+    return fsync(file.get()) == 0;
+  return errno == EOPNOTSUPP && sync_folder(folder) && write_new(path, content);
 }
 
 bool finish_creating(const Path& path, bool created) {
   if (!created && errno != EEXIST) fail("write", path);
   if (created) sync_parent(path);
   return created;
+}
+
+// On FAT a file's size is a part of its name, and only a sync of the file stores it. Nor does a
+// sync of a folder reach every FUSE file system.
+void sync_renamed(const Path& path) {
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file || fsync(file.get()) != 0) fail("sync", path);
+  sync_parent(path);
 }
 
 // Undoing this writes no content, so it works on a disk that has begun to refuse that. False if
@@ -90,7 +99,7 @@ bool replace_or_undo(const Path& draft, const Path& path) {
   if (renameat2(AT_FDCWD, draft.c_str(), AT_FDCWD, path.c_str(), is_new ? 0 : RENAME_EXCHANGE) != 0)
     return false;
   try {
-    sync_parent(path);
+    sync_renamed(path);
   } catch (const Error&) {
     std::ignore = is_new ? unlink(path.c_str()) : rename(draft.c_str(), path.c_str());
     throw;
@@ -147,7 +156,7 @@ void replace_file(const Path& path, ByteSpan content, IfUnsynced left) {
   unlink(draft.c_str());
   if (write_new(draft, content)) {
     if (left == IfUnsynced::kOld && replace_or_undo(draft, path)) return;
-    if (rename(draft.c_str(), path.c_str()) == 0) return sync_parent(path);
+    if (rename(draft.c_str(), path.c_str()) == 0) return sync_renamed(path);
   }
   const int code = errno;
   unlink(draft.c_str());

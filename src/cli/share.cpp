@@ -54,11 +54,12 @@ class ProgressLine {
 // Lets transfers go on for up to `longest`. A connection that only waits holds up nothing.
 class Stopping {
  public:
-  Stopping(Host& host, const drop::Progress& progress, Duration longest)
+  Stopping(Host& host, drop::Progress& progress, Duration longest)
       : host_(host), progress_(progress), longest_(longest), timer_(host.origin().loop()) {}
 
   void operator()(bool hurried, const Task& stop) {
     timer_.stop();
+    progress_.is_stopping = true;
     host_.drain(hurried ? 0s : longest_, stop);
     if (hurried || longest_ <= kLastAnswers) return;
     if (!progress_.is_idle() && isatty(STDERR_FILENO) != 0)
@@ -74,14 +75,14 @@ class Stopping {
   }
 
   Host& host_;
-  const drop::Progress& progress_;
+  drop::Progress& progress_;
   const Duration longest_;
   Timer timer_;
 };
 
 // Unless the address is kept, the key is never stored. The guards always are, since new ones at
 // each start would soon include a hostile one.
-int serve_site(const Arguments& arguments, const std::string& role, const drop::Progress& progress,
+int serve_site(const Arguments& arguments, const std::string& role, drop::Progress& progress,
                Duration drain, const std::function<drop::Server::Site(Daemon&)>& make_site,
                const std::function<void(Json&)>& complete_status) {
   const bool lasting = arguments.flag("keep-address");

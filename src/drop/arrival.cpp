@@ -33,6 +33,7 @@ Arrival::Arrival(Path inbox)
 }
 
 Arrival::~Arrival() {
+  if (left_) return;
   unlinkat(inbox_.get(), name_.c_str(), AT_REMOVEDIR);
   // Or a power cut would have a whole tip called cut.
   if (tagged_) std::ignore = sync_folder(inbox_.get());

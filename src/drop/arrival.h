@@ -21,6 +21,8 @@ class Arrival {
 
   // Returns once a crash would leave `sweep` that tag.
   void set_tag(const std::string& tag);
+  // Its tag's note could not be written, so the next start is to.
+  void leave_to_sweep() { left_ = tagged_; }
   const Path& inbox() const { return path_; }
   int folder() const { return folder_.get(); }
 
@@ -31,6 +33,7 @@ class Arrival {
   std::string name_;
   FileDescriptor folder_;
   bool tagged_ = false;
+  bool left_ = false;
 };
 
 }  // namespace lh::drop

@@ -29,6 +29,8 @@ constexpr std::string_view kCutName = "INCOMPLETE.txt";
 constexpr std::string_view kCutNote = "This tip was cut short, and may lack files.\n";
 // A browser's hang-up comes right behind its request.
 constexpr auto kLongestHangUp = 10s;
+// No page can ask a drop that is stopping.
+constexpr auto kHangUpAtStop = 1s;
 // Of an upload's files that wait for their names. Each holds a descriptor.
 constexpr std::size_t kMostOpen = 8;
 
@@ -132,11 +134,15 @@ class Upload {
 
   // So that what was kept does not pass for the whole tip.
   void note_cut() try {
+    // The note may need their room.
+    file_.reset();
+    unsettled_.clear();
     store_spares();
     if (rows_.empty() || tag_.empty()) return;
     inbox_.kept->once(
         mark_of_note(), [this] { return write_cut_note(inbox_, tag_); }, began_);
   } catch (const Error& error) {
+    if (arrival_) arrival_->leave_to_sweep();
     inbox_.on_failed(error.what());
   }
 
@@ -235,7 +241,10 @@ class Upload {
     return ticket_ == form_ticket_ || transfer_.value().questions() > questions_;
   }
   void settle_at_end() {
-    for (auto waited = 0ms; !unsettled_.empty() && !is_watched() && waited < kLongestHangUp;
+    const auto longest = [this] {
+      return inbox_.progress.is_stopping ? kHangUpAtStop : kLongestHangUp;
+    };
+    for (auto waited = 0ms; !unsettled_.empty() && !is_watched() && waited < longest();
          waited += 100ms) {
       exchange_.pause(100ms);
     }

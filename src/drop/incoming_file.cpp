@@ -131,6 +131,8 @@ bool IncomingFile::take_name(int folder, const std::string& name) {
     set_aside();
   }
   const char* from = hidden_.c_str();
+  if (!file_) file_ = FileDescriptor(openat(arrival_.folder(), from, O_WRONLY | O_CLOEXEC));
+  if (!file_) return false;
   return rename_new(arrival_.folder(), from, folder, name.c_str()) ||
          (errno == EOPNOTSUPP && rename_over_own(arrival_.folder(), from, folder, name.c_str()));
 }
@@ -144,8 +146,11 @@ Path IncomingFile::keep(const std::string& name) {
     if (errno != EEXIST) fail_to("name");
     kept = fmt::format("{} ({}){}", stem, copy, extension);
   }
-  hidden_.clear();
-  if (sync_folder(folder.get())) return arrival_.inbox() / kept;
+  // On FAT and FUSE only a sync of the file stores a rename. The old name must go for good too, or
+  // a sweep would free what the new one points to.
+  const bool is_stored = std::exchange(hidden_, {}).empty() ||
+                         (fsync(file_.get()) == 0 && sync_folder(arrival_.folder()));
+  if (is_stored && sync_folder(folder.get())) return arrival_.inbox() / kept;
   const int code = errno;
   unlinkat(folder.get(), kept.c_str(), 0);
   fail_to("store", code);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <map>
 #include <mutex>
@@ -32,6 +33,8 @@ class Progress {
     std::uint64_t done_ = 0;
     std::uint64_t questions_ = 0;
   };
+
+  std::atomic<bool> is_stopping = false;
 
   bool is_idle() const;
   // Such as "2 transfers: 1.2 GB of 4.0 GB (30%)". Empty if there is none.

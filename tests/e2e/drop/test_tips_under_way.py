@@ -1,15 +1,20 @@
 """Uploads that are under way as the inbox is collected, or the drop is stopped or killed."""
 
 import os
+import re
+import shutil
 import signal
 import time
 from contextlib import suppress
+from pathlib import Path
 
 import pytest
+from daemon.test_failed_writes import failing
 from drop.test_tip_endings import body_of, names_in, new_form, send
 from drop.test_tips import post_head
 from harness import eventually, known_issue, promised, read_all
-from harness.drops import start
+from harness.drops import after, start
+from harness.scenarios import needs_namespaces
 
 BODY = body_of("a tip", leak="x" * 300_000)
 
@@ -89,6 +94,54 @@ def test_a_second_signal_cuts_an_upload_and_leaves_its_note(lab, network, client
     assert drop.wait() == 0
     assert b"Received" not in finish_tip(stream)
     assert sorted(name[9:] for name in os.listdir(inbox)) == ["INCOMPLETE.txt", "message.txt"]
+
+
+def test_a_stop_keeps_a_file_whose_page_can_no_longer_ask(lab, network, client, inbox):
+    drop, address = start(lab, network, inbox, "receive", inbox, "--drain=9s")
+    with client.connect(address) as stream:
+        stream.sendall(post_head(new_form(client, address) + "/1", len(BODY)) + BODY[:-500])
+        eventually(lambda: names_in(inbox), "the message")
+        drop.signal(signal.SIGTERM)
+        assert b"Received" in finish_tip(stream)
+    assert drop.wait() == 0
+
+
+@needs_namespaces
+def test_a_tip_that_a_full_disk_cut_has_its_note(lab, network, client, inbox):
+    mount = after(f"mount -t tmpfs -o size=260m tmpfs {inbox}")
+    drop, address = start(lab, network, inbox, "receive", inbox, prefix=mount)
+    disk = Path(f"/proc/{drop.pid}/root{inbox}")
+    with client.connect(address) as stream:
+        stream.sendall(post_head("/", len(BODY)) + BODY[:-500])
+        eventually(lambda: shutil.disk_usage(disk).used > 299_000, "most of the file")
+        with open(disk / ".other", "wb") as other:
+            os.posix_fallocate(other.fileno(), 0, shutil.disk_usage(disk).free)
+        assert b"Received" not in finish_tip(stream)
+    assert names_in(disk) == ["INCOMPLETE.txt", "message.txt"]
+
+
+def test_a_file_that_was_renamed_is_synced_under_its_new_name(lab, network, client, inbox):
+    """Nothing else stores its size on FAT."""
+    trace = lab.folder("trace") / "calls"
+    no_links = [*failing("linkat", None, "error=EPERM"), "-Dy", "-o", str(trace)]
+    drop, address = start(lab, network, inbox, "receive", inbox, "--keep-address", prefix=no_links)
+    send(client, address, "/", body_of("", leak="1"))
+    for file in (inbox / "leak", drop.state / "keys/receive.key", drop.state / "guards"):
+        eventually(lambda: re.search(rf"fsync\(\d+<{file}>", trace.read_text()), file, 20)
+
+
+@known_issue
+def test_a_crash_does_not_call_a_tip_cut_that_was_sent_again(lab, network, client, inbox):
+    drop, address = start(lab, network, inbox, "receive", inbox)
+    form = new_form(client, address)
+    lab.enter_context(client.connect(address)).sendall(post_head(form, len(BODY)) + BODY[:-500])
+    eventually(lambda: names_in(inbox), "the message")
+    send(client, address, form, BODY)
+    drop.kill()
+    drop.start()
+    eventually(drop.lines, "the URL")
+    with promised():
+        assert names_in(inbox) == ["leak", "message.txt"]
 
 
 def send_around_a_restart(lab, network, client, inbox, *bodies):

@@ -54,7 +54,7 @@ OTHERS += [OTHERS[2].replace("/", "\\/")]
 FILES = {
     "www.example.org/data.json": ("application/json", DATA),
     "www.example.org/data.bin": ("application/octet-stream", DATA),
-    "www.example.org/feed": ("text/xml", " ".join([WWW, f"{WWW}:443", *OTHERS])),
+    "www.example.org/feed": ("text/xml", " ".join([WWW, f"{WWW}:443/", *OTHERS])),
 }
 IMAGES = {f"www.example.org/{name}.gif" for name in ("apex", "plain", "listed")}
 HEADERS = {
@@ -212,7 +212,7 @@ def test_a_resumed_download_is_whole_or_fails(lab, client, mirror, name):
 
 def test_links_to_other_sites_stay_as_they_are(client, mirror):
     links = client.get(mirror.address, "/feed").decode().split()
-    assert links == [f"http://{mirror.address}"] * 2 + OTHERS
+    assert links == [f"http://{mirror.address}", f"http://{mirror.address}/", *OTHERS]
 
 
 @pytest.mark.parametrize("given, rest", [(":443/new", "/new"), ("#a", "#a")])
