@@ -184,6 +184,11 @@ class Origin {
     const auto link = guard != nullptr ? guards_.load().queued_link(guard->id) : std::nullopt;
     return link && link->peer == guard->id;
   }
+  // Of that link alone.
+  Links::Load load_to_guard(Colour colour) const {
+    const RelayInfo* guard = choice_.current(colour);
+    return guard != nullptr ? links_.load(guard->id) : Links::Load{};
+  }
   Hedger& hedger(Colour colour) { return of_colour(contexts_, colour).hedger; }
   // Whether relays have just refused its stems, and it has not yet made up for them, or its guard
   // is turning visits away.

@@ -36,6 +36,8 @@ class Attempt {
   // A hop says that a relay of the client's choice is late, or else that the point or its host is.
   enum class Late : std::uint8_t { kOwnPath, kPoint };
   Callback<Late> on_late;
+  // Just before `on_failed`: the point hears the host, and the hello was held up between them.
+  Callback<> on_held_up;
   // Its rendezvous point should have answered by now.
   Callback<> on_rendezvous_overdue;
   // Nothing more is sent unless `retry` is called.

@@ -6,6 +6,15 @@ namespace {
 using Awaits = CallEvidence::Awaits;
 using Event = CallEvidence::Event;
 
+// Whether it takes the error of a visit that goes on, or will be made again.
+bool heeds_visit(const CallEvidence& evidence) {
+  if (!evidence.visit) return false;
+  // That would say that nothing was sent.
+  if (evidence.visit->fault == Fault::kOverloaded) return !evidence.request_sent;
+  // The host's points reach it by the same line, so their silence then shows nothing.
+  return evidence.visit->fault != Fault::kTimeout || !evidence.host_answers_late;
+}
+
 std::optional<Failure> after_waiting(const CallEvidence& evidence) {
   const bool is_due = evidence.age >= evidence.limit();
   // `overloaded` would say that nothing was sent.
@@ -13,8 +22,7 @@ std::optional<Failure> after_waiting(const CallEvidence& evidence) {
       std::min(evidence.own_path, evidence.request_sent ? OwnPath::kCutOff : OwnPath::kCongested);
   if (evidence.awaits == Awaits::kDirectories && evidence.failed_lookups > (is_due ? 0 : 1))
     return Failure{fault_of(LookupResult::Outcome::kNoQuorum, own_path)};
-  // The host's points reach it by the same line, so their silence then shows nothing.
-  if (evidence.visit && !evidence.host_answers_late) return evidence.visit;
+  if (heeds_visit(evidence)) return evidence.visit;
   if (!is_due) return std::nullopt;
   if (evidence.awaits != Awaits::kHost)
     return Failure{own_path == OwnPath::kCongested ? Fault::kOverloaded : Fault::kTimeout};
@@ -53,8 +61,7 @@ std::optional<Failure> verdict(const CallEvidence& evidence, Random& random) {
       // The host has not refused the port: it cannot tell whether the early data was delivered.
       return told == Fault::kRefused ? Failure{Fault::kRendezvousFailed} : evidence.visit;
     case Event::kResumeFailed:
-      if (told == Fault::kOverloaded && evidence.request_sent) return std::nullopt;
-      return told == Fault::kTimeout && evidence.host_answers_late ? std::nullopt : evidence.visit;
+      return heeds_visit(evidence) ? evidence.visit : std::nullopt;
   }
   return std::nullopt;
 }

@@ -206,10 +206,11 @@ Fetched Contact::way_back() const {
   return home;
 }
 
-std::unique_ptr<Visit> Contact::revisit(Visit::Run if_draining) {
+std::unique_ptr<Visit> Contact::revisit(Visit::Run if_draining, bool resumes) {
   const Visit::Run run = tunnel_->way_back().points.empty() ? Visit::Run::kServing : if_draining;
   return visits_.start({visitor_}, tunnel_->ticket(), nullptr, way_back(),
-                       {.only = instance_, .run = run}, client_key_);
+                       {.only = instance_, .run = run, .resumes = resumes}, client_key_,
+                       resumes ? late_joins_ : nullptr);
 }
 
 void Contact::resume(Visit::Run if_draining) {
@@ -221,7 +222,11 @@ void Contact::resume(Visit::Run if_draining) {
   }
   second_visit_.reset();
   retry_.stop();
-  visit_ = revisit(if_draining);
+  if (!late_joins_) {
+    late_joins_ = std::make_shared<LateJoins>(visits_.origin().loop());
+    late_joins_->on_met = [this](Meeting& meeting) { move_to(meeting); };
+  }
+  visit_ = revisit(if_draining, true);
   visit_->on_newer = [this](const Fetched& descriptor) {
     note_instances(descriptor);
     keys_.consider(descriptor);
@@ -245,6 +250,8 @@ void Contact::move_to(Meeting& meeting) {
 
 void Contact::resume_failed(const Failure& failure, Visit::Run if_draining) {
   const Time asked = visit_->evidence_since();
+  if (visit_->descriptor() && tunnel_->way_back().points.empty())
+    home_ = own_part(*visit_->descriptor(), instance_);
   visit_.reset();
   if (failure.fault == Fault::kRefused || failure.fault == Fault::kKeyRejected)
     return tunnel_->end();
@@ -254,6 +261,7 @@ void Contact::resume_failed(const Failure& failure, Visit::Run if_draining) {
 
 void Contact::stop_resuming() {
   retry_.stop();
+  late_joins_.reset();
   visit_.reset();
 }
 

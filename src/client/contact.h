@@ -49,7 +49,7 @@ class Contact {
   void open_promised(std::uint16_t port, ByteSpan sent);
   void note_instances(const Fetched& descriptor);
   void resume(Visit::Run if_draining);
-  std::unique_ptr<Visit> revisit(Visit::Run if_draining);
+  std::unique_ptr<Visit> revisit(Visit::Run if_draining, bool resumes = false);
   Bytes request_of(const Call& call) const;
   bool may_send_with_open() const;
   Fetched way_back() const;
@@ -79,6 +79,8 @@ class Contact {
   Visitor visitor_;
   std::unique_ptr<Visit> visit_;
   std::unique_ptr<ClientTunnel> tunnel_;
+  // Only while the session resumes.
+  std::shared_ptr<LateJoins> late_joins_;
   // For a session whose circuit works, but slowly.
   std::unique_ptr<Visit> second_visit_;
   // For one that is to replace it. Unlike a resume, it goes on when the old circuit speaks.

@@ -5,6 +5,7 @@ namespace {
 
 // It waits for the client to be ready only so long.
 constexpr Duration kLatestStart = 15s;
+constexpr Duration kWatchGap = 1s;
 
 }  // namespace
 
@@ -27,14 +28,21 @@ void Fetch::look_up() {
                              .floor = floor(),
                              .waited = waited});
   lookup_->on_done = [this](const LookupResult& result) { finish(result); };
+  watch_own_path();
+}
+
+// By the lookup's end the client may have gone on to another guard, of which it knows nothing yet.
+void Fetch::watch_own_path() {
+  own_path_ = std::max(own_path_, visits_.origin().own_path(other(colour_of(service_))));
+  timer_.start(kWatchGap, [this] { watch_own_path(); });
 }
 
 void Fetch::finish(LookupResult result) {
   lookup_.reset();
-  if (result.outcome != LookupResult::Outcome::kFound) {
-    const OwnPath own_path = visits_.origin().own_path(other(colour_of(service_)));
-    return on_failed({fault_of(result.outcome, own_path), visits_.trouble()});
-  }
+  watch_own_path();
+  timer_.stop();
+  if (result.outcome != LookupResult::Outcome::kFound)
+    return on_failed({fault_of(result.outcome, own_path_), visits_.trouble()});
   // Another fetch may have returned while this one was under way.
   result.found = raise_floor(result.found);
   on_found(result);

@@ -21,6 +21,7 @@ class Fetch {
 
  private:
   void look_up();
+  void watch_own_path();
   void finish(LookupResult result);
   std::optional<Fetched> floor();
   const Fetched& raise_floor(const Fetched& found);
@@ -30,6 +31,8 @@ class Fetch {
   ServiceKey service_;
   Time began_;
   std::unique_ptr<Lookup> lookup_;
+  // The worst that it has been during the lookup.
+  OwnPath own_path_ = OwnPath::kSound;
   Timer timer_;
 };
 

@@ -45,6 +45,7 @@ Introducer::Introducer(Origin& origin, PuzzleQueue& puzzles, Request request)
   rendezvous_.circuit->on_message = [this](ByteSpan greeting) { meet(greeting); };
   rendezvous_.circuit->on_closed = [this] {
     circuits_->lost_rendezvous(*rendezvous_.circuit);
+    taken_.reset();
     fail(Setback::kRendezvous);
   };
   rendezvous_.circuit->on_late = [this](std::size_t /*position*/) {
@@ -159,6 +160,7 @@ void Introducer::hear(ByteSpan message) {
   std::visit(Overloaded{[&](const wire::IntroWaiting& waiting) {
                           if (stage_ != Stage::kSent) return lose_point();
                           stage_ = Stage::kWaiting;
+                          taken_ = origin_.loop().now();
                           crowded_ = waiting.crowded;
                           early_key_ = waiting.early_key;
                           if (early_key_ && !request_.passenger) send_early(*early_key_);
@@ -175,10 +177,12 @@ void Introducer::hear(ByteSpan message) {
                         },
                         [&](const wire::IntroGone& gone) {
                           if (!undecided) return lose_point();
+                          taken_.reset();
                           miss_host(setback_of(gone));
                         },
                         [&](const wire::IntroUnheard& unheard) {
                           if (!undecided) return lose_point();
+                          if (unheard.extensions.find(wire::HeldUp::kTag)) on_held_up();
                           miss_host(setback_of(unheard));
                         },
                         [&](const wire::IntroBack&) { lose_point(); },
@@ -201,6 +205,7 @@ void Introducer::hear_busy(const wire::IntroBusy& busy) {
     return on_refused({.reason = wire::Refusal::Reason::kBusy});
   }
   stage_ = Stage::kQuiet;
+  taken_.reset();
   to_point_.reset();
   on_busy(busy);
 }
@@ -264,6 +269,7 @@ bool Introducer::fits_early_data(const wire::Greeting& greeting) const {
 }
 
 void Introducer::meet(ByteSpan greeting) {
+  taken_.reset();
   auto established = handshake_ ? handshake_->finish(greeting) : std::nullopt;
   if (!established || !fits_early_data(established->greeting)) return fail(Setback::kRendezvous);
   rendezvous_.circuit->on_late = nullptr;
@@ -289,6 +295,11 @@ void Introducer::close() {
   puzzle_.reset();
   pause_.stop();
   to_point_.reset();
+  const auto late_joins = request_.late_joins.lock();
+  if (const auto taken = std::exchange(taken_, std::nullopt); taken && late_joins) {
+    late_joins->keep(std::move(rendezvous_.circuit), *std::exchange(handshake_, std::nullopt),
+                     request_.client_key, *taken);
+  }
   rendezvous_.circuit.reset();
 }
 

@@ -3,6 +3,7 @@
 #include "circuit/passenger.h"
 #include "circuit/visit_circuits.h"
 #include "client/attempt.h"
+#include "client/late_joins.h"
 #include "client/puzzle_queue.h"
 #include "directory/descriptor.h"
 #include "session/early.h"
@@ -29,9 +30,12 @@ class Introducer final : public Attempt {
     bool rendezvous_first = false;
     // If set, the hello is blind and is left here for the lookup to carry. The point has no key.
     std::shared_ptr<Passenger> passenger;
+    // Takes the rendezvous if this ends while the host may yet join it.
+    std::weak_ptr<LateJoins> late_joins;
   };
 
   Introducer(Origin& origin, PuzzleQueue& puzzles, Request request);
+  ~Introducer() override { close(); }
 
   bool board(const Fetched& descriptor) override;
   void retry(const wire::IntroBusy& busy) override;
@@ -73,6 +77,8 @@ class Introducer final : public Attempt {
   std::optional<ClientHandshake> handshake_;
   std::unique_ptr<Circuit> to_point_;
   Stage stage_ = Stage::kQuiet;
+  // Since when a point or the host has had the hello, unless no join can come of that.
+  std::optional<Time> taken_;
   bool crowded_ = false;
   bool lapsed_ = false;
   // A seat's offer waits here until a descriptor says whose signature it needs.

@@ -180,6 +180,10 @@ void Points::mark_busy(const ListedPoint& point, Time now) {
   if (Point* known = find(point)) known->evidence.busy = now;
 }
 
+void Points::rest(const ListedPoint& point, Time until) {
+  if (Point* known = find(point)) known->rests_until = std::max(known->rests_until, until);
+}
+
 void Points::rest(const InstanceId& instance, Time until) {
   for (Point& point : points_) {
     if (point.evidence.instance == instance) point.rests_until = std::max(point.rests_until, until);

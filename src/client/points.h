@@ -50,6 +50,7 @@ class Points {
 
   // The instance has asked for a pause.
   void rest(const InstanceId& instance, Time until);
+  void rest(const ListedPoint& point, Time until);
   // It has said under seal that it will not take this visit, which holds for all its points.
   void mark_declined(const InstanceId& instance, Time now);
   // When the first that may be tried stops resting.

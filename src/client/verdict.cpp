@@ -96,10 +96,12 @@ Verdict verdict(const Evidence& evidence, Time now) {
   // For an error that a full network would explain. An earlier `overloaded` would say that nothing
   // was sent.
   const auto unanswered = [&](Duration wait, Fault fault, Time evidence_since) {
-    if (!evidence.overloaded && evidence.own_path != OwnPath::kCongested)
+    const bool blames_host = fault == Fault::kTimeout || fault == Fault::kRendezvousFailed;
+    if (!evidence.overloaded && evidence.own_path != OwnPath::kCongested &&
+        !(evidence.held_up && blames_host))
       return after(wait, fault, evidence_since);
     Verdict refused = after(wait, Fault::kOverloaded, now);
-    const Duration least = evidence.request_sent ? kLongestVisit : kErrorAfter;
+    const Duration least = evidence.request_sent || evidence.resumes ? kLongestVisit : kErrorAfter;
     refused.due = std::max(refused.due, evidence.started + least);
     return refused;
   };
@@ -119,13 +121,14 @@ Verdict verdict(const Evidence& evidence, Time now) {
   }
 
   // These tell of a state that lasts, and a later visit would only add to it.
+  if (evidence.queued && evidence.resumes) return after(kLongestVisit, Fault::kOverloaded, now);
   if (evidence.queued)
     return after(*evidence.queued - evidence.started + kLongestWaitForTurn, Fault::kOverloaded,
                  now);
   // A host cannot tell a full network from its own lack of room, and says busy for both.
   if (evidence.busy() && evidence.overloaded) return unanswered(0s, Fault::kOverloaded, now);
   if (evidence.busy()) {
-    if (evidence.resume_held) return unanswered(kLongestVisit, Fault::kBusy, now);
+    if (evidence.resumes) return unanswered(kLongestVisit, Fault::kBusy, now);
     const Duration woke = evidence.host_woke.value_or(evidence.started) - evidence.started;
     return unanswered(std::max(kLongestWaitForTurn, woke + kBacklogLasts), Fault::kBusy, now);
   }

@@ -47,6 +47,9 @@ bool is_busy(const std::vector<PointEvidence>& points, const InstanceId& instanc
 // All that a visit's error may rest on.
 struct Evidence {
   Time started{};
+  // It is for a session that has lost its circuit. To give up for lack of room and begin again
+  // would only lose its places in the queues.
+  bool resumes = false;
   // The most that this client has allowed, during the visit, for a point to reply.
   Duration patience{};
   // Since when it has waited for a turn, if it does. It has then sent nothing.
@@ -83,12 +86,12 @@ struct Evidence {
   Time host_heard{};
   // When a host that had been silent, and not slow, first spoke again.
   std::optional<Time> host_woke;
+  // A point that heard the host has said that a hello was held up on the way to it.
+  bool held_up = false;
   // Early data has left, so a backend may have it.
   bool request_sent = false;
   // A point has an introduction, and its outcome is yet to come.
   bool held = false;
-  // The host may yet join a resume's hello. To give up and begin again would waste that join.
-  bool resume_held = false;
   bool rendezvous_failed = false;
   Time last_attempt{};
   // No attempt is under way, and no more may be made.

@@ -22,6 +22,8 @@ constexpr Duration kPatienceWhenBusy = 2s;
 constexpr Duration kPatienceBesideSibling = 1s;
 // Each retry is a new circuit, which a point could otherwise force as fast as it can answer.
 constexpr int kMostPayments = 16;
+// Only a resume, or a visit whose host is no longer busy, lasts so long.
+constexpr Duration kRestAfterPayments = 8s;
 // If three instances are busy then so are the rest, and asking them would only add to their work.
 constexpr int kMostSpills = 2;
 // Hosts come and go, and a new one would otherwise get no visitor who has been there before.
@@ -42,7 +44,7 @@ Visit::Visit(Scheduler& scheduler, Random& random, std::unique_ptr<VisitPort> po
       random_(random),
       port_(std::move(port)),
       aim_(aim),
-      evidence_{.started = scheduler.now()},
+      evidence_{.started = scheduler.now(), .resumes = aim.resumes},
       lookup_timer_(scheduler),
       step_(port_->hedger(), {.can_hedge = [this] { return can_launch(); },
                               .hedge = [this] { ++progress_.hedges, launch(); },
@@ -193,6 +195,9 @@ void Visit::take_hint(const Fetched& hint) {
       if (aim_.run == Run::kServing) evidence_.refusal = Fault::kRefused;
       evidence_.replaced = aim_.run == Run::kDraining;
     }
+    const auto* why = std::get_if<Unreadable>(&hint.reading);
+    if (newer && why != nullptr && *why == Unreadable::kKeyRejected && aim_.run == Run::kServing)
+      evidence_.refusal = Fault::kKeyRejected;
     return;
   }
   if (newer) return adopt(hint);
@@ -278,6 +283,7 @@ void Visit::watch(Try& entry) {
     points_.set_holding(entry.point, false);
     points_.mark_registered(entry.point);
   };
+  attempt.on_held_up = [this] { evidence_.held_up = true; };
   attempt.on_rendezvous_overdue = [this, &entry] {
     entry.due = scheduler_.now();
     plan();
@@ -332,11 +338,19 @@ void Visit::pay(Try& entry, const wire::IntroBusy& busy) {
     return refused(entry,
                    {.reason = wire::Refusal::Reason::kBusy, .retry_after = busy.retry_after});
   }
+  if (entry.payments == kMostPayments) {
+    const ListedPoint point = entry.point;
+    points_.release(point);
+    points_.rest(point, scheduler_.now() + kRestAfterPayments);
+    note_busy(point, busy.retry_after);
+    replace(entry);
+    return review();
+  }
   // One point may be lying, so the others get their turn however often it asks for more work.
   if (entry.payments++ == 0) entry.due = scheduler_.now() + kPatienceWhenBusy;
   entry.expiry.stop();
   points_.set_holding(entry.point, false);
-  if (entry.payments <= kMostPayments) entry.attempt->retry(busy);
+  entry.attempt->retry(busy);
   note_busy(entry.point, busy.retry_after);
   plan();
   review();

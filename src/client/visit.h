@@ -94,6 +94,8 @@ class Visit {
     // One that a call has just left.
     std::optional<InstanceId> last;
     Run run = Run::kServing;
+    // The session has no other circuit, so it waits out a full network or a busy host.
+    bool resumes = false;
   };
 
   Visit(Scheduler& scheduler, Random& random, std::unique_ptr<VisitPort> port, Aim aim);
@@ -109,8 +111,8 @@ class Visit {
 
   // Of a failure: no question that it rests on was asked before this.
   Time evidence_since() const { return evidence_since_; }
-  // For a call that is older than the visit: its error, if it has waited long enough for a host
-  // that no point leads to.
+  // For a call that is older than the visit, or waits on a resume: its error, if it has waited long
+  // enough for a host that no point leads to, or for room.
   std::optional<Failure> failure_of_call(Time made);
   const Progress& progress() const { return progress_; }
   // The one whose points it last tried.

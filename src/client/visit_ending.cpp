@@ -25,8 +25,6 @@ const Evidence& Visit::evidence() {
   if (!evidence_.queued) evidence_.own_path = std::max(evidence_.own_path, port_->own_path());
   evidence_.patience = std::max(evidence_.patience, port_->measured_patience(kToPoint));
   evidence_.held = awaits_ride_ || std::ranges::any_of(tries_, &Try::reached_point);
-  const auto awaited = [](const Try& it) { return it.reached_point && it.expiry.running(); };
-  evidence_.resume_held = aim_.only && std::ranges::any_of(tries_, awaited);
   evidence_.request_sent = port_->has_sent_request();
   evidence_.spent = progress_.attempts >= kMostAttempts && tries_.empty();
   return evidence_;
@@ -47,13 +45,15 @@ void Visit::stop() {
 }
 
 std::optional<Failure> Visit::failure_of_call(Time made) {
-  if (!port_ || !(evidence().deserted() || evidence_.resume_held)) return std::nullopt;
-  Evidence own = evidence_;
-  own.resume_held = false;
+  if (!port_) return std::nullopt;
+  Evidence own = evidence();
+  own.resumes = false;
   own.started = made;
   const Verdict reached = verdict(own, scheduler_.now());
-  const Fault told = own.deserted() ? Fault::kTimeout : Fault::kBusy;
-  if (reached.fault != told || reached.due > scheduler_.now()) return std::nullopt;
+  const bool lacks_room = reached.fault == Fault::kBusy || reached.fault == Fault::kOverloaded;
+  const bool is_told =
+      lacks_room ? aim_.resumes : reached.fault == Fault::kTimeout && own.deserted();
+  if (!is_told || reached.due > scheduler_.now()) return std::nullopt;
   return failure_of(reached.fault);
 }
 

@@ -72,6 +72,8 @@ class Visits::Port final : public VisitPort {
     period_ = period;
   }
 
+  void leave_joins_to(std::weak_ptr<LateJoins> joins) { request_.late_joins = std::move(joins); }
+
   bool ready() override { return visits_.get_ready(visitor_.service); }
   std::string trouble() override { return visits_.trouble(); }
   bool too_old() override { return visits_.origin().too_old().has_value(); }
@@ -247,13 +249,13 @@ Visits::Visits(Origin& origin, Workers& solvers, SessionBudget& budget, Path sta
 std::unique_ptr<Visit> Visits::start(const Destination& destination,
                                      const std::optional<wire::Ticket>& resume,
                                      std::shared_ptr<EarlyData> early, std::optional<Fetched> home,
-                                     Visit::Aim aim, const std::optional<DhKey>& key) {
+                                     Visit::Aim aim, const std::optional<DhKey>& key,
+                                     std::weak_ptr<LateJoins> late_joins) {
   ++visits_;
-  return std::make_unique<Visit>(
-      origin_.loop(), origin_.random(),
-      std::make_unique<Port>(*this, destination, resume, std::move(early), std::move(home),
-                             aim.last.has_value(), key),
-      aim);
+  auto port = std::make_unique<Port>(*this, destination, resume, std::move(early), std::move(home),
+                                     aim.last.has_value(), key);
+  port->leave_joins_to(std::move(late_joins));
+  return std::make_unique<Visit>(origin_.loop(), origin_.random(), std::move(port), aim);
 }
 
 std::unique_ptr<VisitPort> Visits::port_for_lookups(const Visitor& visitor,

@@ -6,6 +6,7 @@
 #include "circuit/passenger.h"
 #include "client/key_watch.h"
 #include "client/keyring.h"
+#include "client/late_joins.h"
 #include "client/line_pace.h"
 #include "client/puzzle_queue.h"
 #include "client/visit.h"
@@ -31,7 +32,8 @@ class Visits {
                                const std::optional<wire::Ticket>& resume = std::nullopt,
                                std::shared_ptr<EarlyData> early = nullptr,
                                std::optional<Fetched> home = std::nullopt, Visit::Aim aim = {},
-                               const std::optional<DhKey>& key = std::nullopt);
+                               const std::optional<DhKey>& key = std::nullopt,
+                               std::weak_ptr<LateJoins> late_joins = {});
   // For the lookups of a session or visit that is under way: in that period, or else the present
   // one.
   std::unique_ptr<VisitPort> port_for_lookups(const Visitor& visitor, std::optional<Period> period,

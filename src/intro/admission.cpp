@@ -9,6 +9,12 @@ namespace {
 using Backlog = Capacity::Backlog;
 
 constexpr Duration kTick = 25ms;
+// More than a delayed acknowledgement adds to TCP's round trip.
+constexpr Duration kLeastQueue = 50ms;
+constexpr Duration kLeastQueueIfBackedUp = 20ms;
+constexpr Duration kDelayed = 400ms;
+constexpr Duration kLateTick = 25ms;
+constexpr int kLateTicks = 3;
 // Then other events get their turn, so that a burst does not hold up open streams. It is fewer than
 // the stems that a turn may start, or a busy host would have none ready.
 constexpr std::size_t kMostStartsAtOnce = 8;
@@ -67,8 +73,22 @@ bool Admission::Lane::saturated() const {
   return admission_.capacity_.saturated(admission_.scheduler_.now());
 }
 
-bool Admission::Lane::is_guard_prompt() const {
-  return admission_.capacity_.is_guard_prompt(admission_.scheduler_.now());
+void Admission::Lane::note_offered(double hellos, Duration ago, Duration span) {
+  const Time now = admission_.scheduler_.now();
+  if (saturated() || ago + delay() > kDelayed) admission_.shortage_.delayed(now);
+  admission_.shortage_.offered(now, hellos, ago, span);
+}
+
+bool Admission::Lane::lacks_room() const {
+  const Time now = admission_.scheduler_.now();
+  Shortage& shortage = admission_.shortage_;
+  shortage.delayed(now);
+  // A transfer keeps a queue on most lines, which matters only if circuits wait in it.
+  // A guard that does not read backs the link up too.
+  const Duration least = backed_up_() ? kLeastQueueIfBackedUp : kLeastQueue;
+  if (!admission_.capacity_.is_guard_prompt(now) && admission_.line_queue() >= least)
+    shortage.ran_short(now);
+  return shortage.lacks_room(now);
 }
 
 void Admission::Lane::set_owing(bool owing) {
@@ -101,7 +121,12 @@ void Admission::Lane::run(Entries::const_iterator entry, std::unique_ptr<Slot> s
 void Admission::start_soon() {
   if (rota_.empty()) return;
   if (!start_.running()) start_.start(0s, [this] { start(); });
-  if (!tick_.running()) tick_.start(kTick, [this] { tick(); });
+  if (!tick_.running()) plan_tick();
+}
+
+void Admission::plan_tick() {
+  const Time due = scheduler_.now() + kTick;
+  tick_.start_at(due, [this, due] { tick(due); });
 }
 
 void Admission::start() {
@@ -123,8 +148,11 @@ void Admission::start() {
   capacity_.used(scheduler_.now(), running(), backlog);
 }
 
-void Admission::tick() {
+void Admission::tick(Time due) {
   const Time now = scheduler_.now();
+  // A single late turn is a pause, and shows no lack of time.
+  late_ticks_ = now - due >= kLateTick ? late_ticks_ + 1 : 0;
+  if (late_ticks_ >= kLateTicks) shortage_.ran_short(now);
   capacity_.used(now, running(), Backlog::kUnknown);
   while (!running_.empty() && now - running_.begin()->second >= capacity_.longest_hold()) {
     running_.erase(running_.begin());
@@ -133,7 +161,7 @@ void Admission::tick() {
   capacity_.review(now);
   for (auto next = rota_.begin(); next != rota_.end();) (*next++)->shed();
   start_soon();
-  if (!running_.empty()) tick_.start(kTick, [this] { tick(); });
+  if (!running_.empty()) plan_tick();
 }
 
 }  // namespace lh

@@ -6,6 +6,7 @@
 #include "base/scheduler.h"
 #include "crypto/puzzle.h"
 #include "intro/capacity.h"
+#include "intro/shortage.h"
 
 namespace lh {
 
@@ -30,7 +31,7 @@ class Admission {
     std::uint64_t serial_;
   };
 
-  // Runs exactly once, unless its lane is destroyed first, and gets null if the host is too busy.
+  // Runs exactly once, unless its lane is destroyed first, and gets null if it has waited too long.
   // It must not destroy a lane.
   using Turn = std::function<void(std::unique_ptr<Slot>)>;
 
@@ -56,8 +57,10 @@ class Admission {
     Duration delay() const;
     // Whether the host has found that it can take no more.
     bool saturated() const;
-    // See Capacity.
-    bool is_guard_prompt() const;
+    // See Shortage::offered.
+    void note_offered(double hellos, Duration ago, Duration span = 0s);
+    // For one that cannot be served in time: see Shortage.
+    bool lacks_room() const;
     // Its point waits for an answer, or no longer does.
     void set_owing(bool owing);
     // How many of the host's points wait for one.
@@ -88,6 +91,9 @@ class Admission {
   explicit Admission(Scheduler& scheduler)
       : scheduler_(scheduler), start_(scheduler), tick_(scheduler) {}
 
+  // What TCP shows on the link to the guard. A guard that is short of time adds nothing to it.
+  std::function<Duration()> line_queue = [] { return Duration{}; };
+
   // See Capacity.
   void reached_vanguard(Duration further) { capacity_.reached_vanguard(scheduler_.now(), further); }
   void reached_guard(Duration elapsed) { capacity_.reached_guard(scheduler_.now(), elapsed); }
@@ -98,17 +104,20 @@ class Admission {
  private:
   void start_soon();
   void start();
-  void tick();
+  void tick(Time due);
+  void plan_tick();
   std::size_t prompt_limit() const;
 
   Scheduler& scheduler_;
   Capacity capacity_;
+  Shortage shortage_;
   std::list<Lane*> rota_;
   // When each began.
   std::map<std::uint64_t, Time> running_;
   Rate ended_{2s};
   std::uint64_t next_serial_ = 0;
   std::size_t owing_ = 0;
+  int late_ticks_ = 0;
   Timer start_;
   Timer tick_;
 };

@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "base/log.h"
-#include "roster/classes.h"
 
 namespace lh {
 namespace {
@@ -22,10 +21,6 @@ constexpr Duration kLeastRetreat = 2s;
 constexpr Duration kDelayWithNoCrowd = 750ms;
 // Arrivals a second that chance alone may add.
 constexpr double kChance = 10;
-// Joins a second, of about ten cells each, that even one pinnable relay of the least weight
-// carries. Fewer are not why every vanguard is slow. No rise in arrivals shows more, since visitors
-// who wait behind a stalled vanguard send five times the hellos.
-constexpr double kFitAnyVanguard = kLeastGuardWeight / 10.0;
 // An excuse fades, so that a mistaken one does no lasting harm.
 constexpr Duration kExcuseMemory = 60s;
 
@@ -118,8 +113,7 @@ void Capacity::review(Time now) {
   if (retreat_ && !retreat_->gauge->timed() && length < 2 * longest_hold()) return;
 
   estimate_join();
-  const bool may_fill_vanguards =
-      saturated(now) || recent_arrivals_.per_second(now) > kFitAnyVanguard;
+  const bool may_fill_vanguards = saturated(now) || recent_arrivals_.per_second(now) > kFitAnyPin;
   const Gauge& worst =
       may_fill_vanguards ? *std::ranges::max_element(gauges_, {}, &Gauge::strain) : gauges_.front();
   const double strain = worst.strain();

@@ -6,6 +6,7 @@
 
 #include "base/rate.h"
 #include "base/time.h"
+#include "roster/classes.h"
 
 namespace lh {
 
@@ -19,6 +20,9 @@ class Capacity {
  public:
   static constexpr std::size_t kLeast = 8;
   static constexpr std::size_t kMost = 8192;
+  // Joins a second, of about ten cells each, that even a pinnable relay of the least weight
+  // carries. Fewer are not why a guard, or every vanguard, is slow.
+  static constexpr double kFitAnyPin = kLeastGuardWeight / 10.0;
 
   std::size_t limit() const { return static_cast<std::size_t>(limit_); }
   // Whether it has lately found that it cannot take more.

@@ -33,6 +33,7 @@ constexpr Duration kLongDelay = 400ms;
 // About a round trip to the point, so that each change is felt before the next.
 constexpr Duration kChangeGap = 200ms;
 constexpr Duration kBehindFor = 1s;
+constexpr Duration kPointHolds = 2500ms;
 
 // Under load the next introductions may be held up on their way here, and the point must not take
 // that for the host's silence. Each beat is earned by some introductions, so that they add little.
@@ -46,12 +47,9 @@ constexpr Duration kClockJump = 30s;
 
 }  // namespace
 
-bool Introduction::crowded() const {
+bool Introduction::lacks_room() const {
   const auto open = desk.lock();
-  if (!open) return false;
-  const Time began = deadline - wire::kLongestJoin;
-  return open->shed_ > began || open->lane_.saturated() ||
-         (open->crowded_ > began && !open->lane_.is_guard_prompt());
+  return open && open->lane_.lacks_room();
 }
 
 void Introduction::answer(wire::Verdict verdict) const {
@@ -101,28 +99,44 @@ bool Desk::take(wire::Introductions batch) {
   waiting_at_point_ = batch.waiting;
   earned_ = std::min(earned_ + batch.forwarded.size() + batch.waiting, kMostEarned);
   const Time sent = scheduler_.now() - time_on_the_way(batch.clock_ms);
-  const bool crowd = unanswered_ + batch.waiting + batch.turned_away >= wire::kLeastCrowd;
+  count_held_back(batch, sent);
   for (wire::Forwarded& forwarded : batch.forwarded) {
     if (forwarded.sealed.size() > wire::kMostSealedIntroduction) return false;
     const Time began = sent - std::chrono::milliseconds(forwarded.waited_ms);
     if (scheduler_.now() - began > kLongDelay) queued_ = scheduler_.now();
-    if (crowd || sent - began > Admission::kLongestWait) crowded_ = scheduler_.now();
-    queue(std::min(forwarded.effort, puzzle::kMaxEffort), std::move(forwarded.sealed), began,
-          crowd);
+    if (sent - began > Admission::kLongestWait) overflowed_ = scheduler_.now();
+    is_held_up_ = batch.waiting > 0 || scheduler_.now() - began > kLongDelay;
+    lane_.note_offered(1, scheduler_.now() - began);
+    queue(std::min(forwarded.effort, puzzle::kMaxEffort), std::move(forwarded.sealed), began);
   }
   return true;
 }
 
-void Desk::queue(puzzle::Effort effort, Bytes sealed, Time began, bool crowd) {
+// A point's queue turns over within a few seconds, so its length shows how many come to it.
+void Desk::count_held_back(const wire::Introductions& batch, Time sent) {
+  const Duration since_last = std::max<Duration>(sent - std::exchange(last_batch_, sent), 0s);
+  const Duration held = std::max<Duration>(batch.forwarded.front().waited_ms * 1ms, kPointHolds);
+  const double came = batch.waiting * in_seconds(since_last) / in_seconds(held);
+  const double unseen = came - static_cast<double>(batch.forwarded.size());
+  lane_.note_offered(std::max<double>(unseen, batch.turned_away), scheduler_.now() - sent,
+                     since_last);
+}
+
+void Desk::queue(puzzle::Effort effort, Bytes sealed, Time began) {
   const std::uint32_t number = next_number_++;
   const Introduction& queued = waiting_[number] = {
       key_, std::move(sealed), nullptr, weak_from_this(), number, began + wire::kLongestJoin};
   const auto place = lane_.push(effort, [=, this](std::unique_ptr<Admission::Slot> slot) {
     Introduction introduction = std::move(waiting_.extract(number).mapped());
-    if (!slot) return answer(number, wire::Verdict::kBusy);
+    if (!slot) {
+      shed_ = scheduler_.now();
+      return turn_away(number);
+    }
     if (scheduler_.now() - began > kOldest) {
-      const bool full = pressed() || (crowd && !lane_.is_guard_prompt());
-      return answer(number, full ? wire::Verdict::kBusy : wire::Verdict::kLate);
+      turn_away(number);
+      if (pressed() || key_->leeway || !receiver_.may_resume()) return;
+      introduction.late = true;
+      introduction.desk.reset();
     }
     introduction.slot = std::move(slot);
     receiver_.receive(std::move(introduction));
@@ -138,7 +152,14 @@ void Desk::queue(puzzle::Effort effort, Bytes sealed, Time began, bool crowd) {
 
 bool Desk::pressed() const {
   const Time recently = scheduler_.now() - kPressedFor;
-  return shed_ > recently || (queued_ > recently && lane_.saturated());
+  if (said_busy_ > recently) return true;
+  // A full path keeps the queue at the point, however much credit that has.
+  const bool overflows = overflowed_ > recently || (was_full_ && is_held_up_);
+  return (overflows || (queued_ > recently && lane_.saturated())) && lane_.lacks_room();
+}
+
+void Desk::turn_away(std::uint32_t number) {
+  answer(number, lane_.lacks_room() ? wire::Verdict::kBusy : wire::Verdict::kLate);
 }
 
 void Desk::withdraw(bool at_once) {
@@ -148,7 +169,7 @@ void Desk::withdraw(bool at_once) {
 
 void Desk::answer(std::uint32_t number, wire::Verdict verdict) {
   --unanswered_;
-  if (verdict == wire::Verdict::kBusy) shed_ = scheduler_.now();
+  if (verdict == wire::Verdict::kBusy) shed_ = said_busy_ = scheduler_.now();
   outbox_.answers.push_back({number, verdict});
   send_soon(verdict == wire::Verdict::kBusy);
 }
@@ -194,7 +215,8 @@ void Desk::speak() {
   outbox_.credit = credit_;
   // A seat then sends visitors to the other points, before this key has to turn them away.
   const bool behind = now - queued_ < kBehindFor || (key_->leeway && key_->replays.nearly_full());
-  outbox_.load = pressed() ? wire::Load::kFull : (behind ? wire::Load::kBehind : wire::Load::kCalm);
+  was_full_ = pressed();
+  outbox_.load = was_full_ ? wire::Load::kFull : (behind ? wire::Load::kBehind : wire::Load::kCalm);
   circuit_.send(
       wire::encode<wire::FromHost>(std::exchange(outbox_, {.withdrawn = outbox_.withdrawn})));
 }
@@ -203,7 +225,6 @@ void Desk::review_credit() {
   const Time now = scheduler_.now();
   const Duration delay = lane_.delay();
   if (delay > kShortDelay || waiting_at_point_ > 0) queued_ = now;
-  if (delay > kLongDelay) crowded_ = now;
   if (now - credit_changed_ < kChangeGap) return;
 
   const std::size_t window = std::size_t{1} << credit_;

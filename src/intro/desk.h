@@ -45,6 +45,8 @@ struct Introduction {
   std::uint32_t number = 0;
   // By when it must have been joined or refused.
   Time deadline;
+  // It has been answered as late, and is worth a join only if it resumes a session.
+  bool late = false;
   // What `sealed` says, if it was read while it waited.
   struct Preview {
     std::shared_ptr<const HostHandshake> hello;
@@ -52,9 +54,8 @@ struct Introduction {
     bool goes_first = false;
   } preview;
 
-  // Whether the host has lacked room since it came. A slow relay makes a crowd of a few hellos, so
-  // one counts only if the host's own first hop may have been what held it up.
-  bool crowded() const;
+  // For one whose join is late: see Shortage.
+  bool lacks_room() const;
   // Both do nothing once the circuit has closed: the point has then told the client so.
   void answer(wire::Verdict verdict) const;
   // After kAccepted.
@@ -70,6 +71,8 @@ class Receiver {
   // For one that has to wait for its turn. `done` need never be called.
   virtual void read_ahead(const Introduction& /*introduction*/,
                           const std::function<void(Introduction::Preview)>& /*done*/) {}
+  // Whether a hello could be for a session with streams. If so, late ones are received too.
+  virtual bool may_resume() const { return false; }
   // Whether sessions have lately had to wait to resume, so that more may be waiting at the points.
   virtual bool expects_resumes() const { return false; }
   // Whether its host has a cap on its bandwidth, which refusals must not use up.
@@ -103,7 +106,9 @@ class Desk : public std::enable_shared_from_this<Desk> {
 
  private:
   friend struct Introduction;
-  void queue(puzzle::Effort effort, Bytes sealed, Time began, bool crowd);
+  void count_held_back(const wire::Introductions& batch, Time sent);
+  void queue(puzzle::Effort effort, Bytes sealed, Time began);
+  void turn_away(std::uint32_t number);
   void answer(std::uint32_t number, wire::Verdict verdict);
   Duration time_on_the_way(std::uint32_t clock_ms);
   Duration busy_gap() const;
@@ -126,15 +131,22 @@ class Desk : public std::enable_shared_from_this<Desk> {
   std::size_t waiting_at_point_ = 0;
   std::uint32_t next_number_ = 0;
   Time credit_changed_{};
-  // When some were last waiting, here or at the point, and when one was last turned away here.
+  // When some were last waiting, here or at the point, when one last found no turn here, and when
+  // one was last told busy.
   Time queued_{};
   Time shed_{};
-  // When there was last more of a queue than a congested network alone would cause.
-  Time crowded_{};
+  Time said_busy_{};
+  // When one came that its point had nearly given up.
+  Time overflowed_{};
+  // The last word to the point, which stands while hellos are held up and the host lacks room.
+  bool was_full_ = false;
+  bool is_held_up_ = false;
 
   // When the point's clock read 0, going by its quickest messages, and when that was worked out.
   Time epoch_;
   Time timed_;
+  // When the point sent the last introductions.
+  Time last_batch_ = epoch_;
 
   wire::Answers outbox_;
   Time sent_{};

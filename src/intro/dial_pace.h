@@ -13,7 +13,8 @@ class DialPace {
   DialPace(Scheduler& scheduler, UpkeepGate& gate)
       : gate_(gate),
         starts_(scheduler, {kFirst, kMost}, gate),
-        dials_(scheduler, {kFirst, kMost}, gate) {}
+        dials_(scheduler, {kFirst, kMost}, gate),
+        dials_in_use_(scheduler, {kFirst, kMost}, gate) {}
 
   UpkeepGate& gate() const { return gate_; }
   // Over how long the points are mended that no visitor waits for. It grows with the network.
@@ -22,6 +23,9 @@ class DialPace {
   Turnstile& starts() { return starts_; }
   // A turn is one point that a visitor may be waiting for, from its dial until it is registered.
   Turnstile& dials() { return dials_; }
+  // The same for services with open streams. They have places of their own, so that they wait for
+  // no other dial, and no visitor's stream holds up another service's.
+  Turnstile& dials_in_use() { return dials_in_use_; }
 
   // A time, `now` or later, for a probe of a quiet service's point.
   Time probe(Time now) {
@@ -42,6 +46,7 @@ class DialPace {
   UpkeepGate& gate_;
   Turnstile starts_;
   Turnstile dials_;
+  Turnstile dials_in_use_;
   // A host with twenty services never waits for this.
   Allowance<> withdrawals_{40ms, 64};
   Allowance<> probes_{100ms, 20};

@@ -9,6 +9,9 @@ namespace lh {
 namespace {
 
 constexpr int kAttempts = 3;
+constexpr Duration kDial = 8s;
+// Behind a strained guard, a dial that began again would only go to the back of the same queues.
+constexpr Duration kDialInStrain = 25s;
 
 class DialledCircuit final : public PointCircuit {
  public:
@@ -17,7 +20,8 @@ class DialledCircuit final : public PointCircuit {
         colour_(colour),
         dial_(std::make_unique<Dial>(
             origin, colour, relay,
-            wire::ToIntroPoint{wire::encode<wire::IntroRequest>(wire::Attend{})}, kAttempts)) {
+            wire::ToIntroPoint{wire::encode<wire::IntroRequest>(wire::Attend{})}, kAttempts,
+            origin.strained(colour) ? kDialInStrain : kDial)) {
     dial_->on_failed = [this] { on_closed(); };
     dial_->on_reply = [this](std::unique_ptr<Circuit> circuit, ByteSpan reply) {
       if (!reply.empty()) return;

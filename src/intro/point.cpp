@@ -11,7 +11,7 @@ namespace {
 // word, or a guard and a point could match a circuit by its rhythm.
 constexpr Duration kShortestTrust = 60s;
 constexpr Duration kLongestTrust = 90s;
-// For the answer to a registration or a probe, and for a probe's behind a strained guard.
+// For the answer to a registration or a probe, and the same behind a strained guard.
 constexpr Duration kAnswerWithin = 5s;
 constexpr Duration kEchoInStrain = 30s;
 // A registration that lasts this long clears the relay's record.
@@ -23,11 +23,6 @@ constexpr Duration kLongestExcuse = 10min;
 constexpr Duration kLateOnTheWay = 150ms;
 // Its own, and one to each directory for the descriptor that lists it.
 constexpr std::size_t kCircuitsForNewPoint = 6;
-
-Turnstile::Rank rank_of(Point::Turn turn) {
-  if (turn == Point::Turn::kInUse) return Turnstile::Rank{2};
-  return turn == Point::Turn::kVisited ? Turnstile::Rank{1} : Turnstile::Rank{0};
-}
 
 }  // namespace
 
@@ -125,7 +120,8 @@ bool Point::hopeful() const {
 void Point::line_up() {
   ticket_.reset();
   timer_.stop();
-  place_.emplace(context_.pace.dials(), rank_of(turn_), [this] { dial(); });
+  Turnstile& line = turn_ == Turn::kInUse ? context_.pace.dials_in_use() : context_.pace.dials();
+  place_.emplace(line, turn_ == Turn::kVisited, [this] { dial(); });
 }
 
 // A dial that is slow while the guard is calm waits for a relay further on, which must not be able
@@ -153,7 +149,7 @@ void Point::dial() {
     if (std::exchange(was_slow_, false)) await_answer();
     circuit_->send(
         std::visit([](const auto& it) { return wire::encode<wire::FromHost>(it); }, registration_));
-    timer_.start(kAnswerWithin, [this] { lose(); });
+    await_echo(registered_at_);
   };
   circuit_->on_message = [this](ByteSpan message) { hear(message); };
   circuit_->on_closed = [this] { lose(); };

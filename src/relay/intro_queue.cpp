@@ -46,6 +46,12 @@ void tell(const std::unique_ptr<Hop>& client, const wire::IntroReply& reply) {
   if (client) client->send(wire::encode(reply));
 }
 
+wire::IntroUnheard unheard(bool slow, bool held_up) {
+  wire::IntroUnheard reply{.slow = slow};
+  if (held_up) reply.extensions.set(wire::HeldUp{});
+  return reply;
+}
+
 // A client has nothing more to say after its introduction.
 void when_left(Hop& client, const Task& task) {
   client.on_closed = task;
@@ -92,7 +98,7 @@ std::vector<std::unique_ptr<Hop>> IntroQueue::take_clients() {
 
 void IntroQueue::tell_unheard(std::unique_ptr<Hop> client) {
   if (!client) return;
-  tell(client, wire::IntroUnheard{.slow = was_slow()});
+  tell(client, unheard(was_slow(), is_heard()));
   missed_ = true;
   on_missed(client);
 }
@@ -167,6 +173,10 @@ IntroQueue::Caller IntroQueue::take(std::uint64_t serial) {
 
 bool IntroQueue::lively() const { return commons_.scheduler.now() - heard_ < kLively; }
 
+bool IntroQueue::is_heard() const {
+  return lively() || (slow() && commons_.scheduler.now() - heard_ < kLongestSilence);
+}
+
 std::size_t IntroQueue::window() const {
   const Duration expected = quickest_answer_ + kForwardedDelay;
   const double answered = answer_rate_.per_second(commons_.scheduler.now()) * in_seconds(expected);
@@ -198,7 +208,7 @@ bool IntroQueue::is_free() const {
 }
 
 void IntroQueue::turn_away(Caller caller, bool overdue) {
-  if (lively() || (slow() && commons_.scheduler.now() - heard_ < kLongestSilence)) {
+  if (is_heard()) {
     if (turned_away_ < UINT16_MAX) ++turned_away_;
     wire::IntroBusy busy = price_.turn_away(caller.effort);
     busy.overdue = overdue;
@@ -214,18 +224,17 @@ bool IntroQueue::has_stalled() const {
   return tick_.deadline() <= now - kLively || woke_ > now - wire::kLongestIntroduction;
 }
 
-// A host whose path is full gives more credit than the window can use. If it answers without a
-// pause, a backlog is a lack of room all the same. One that grew during a pause, here or on the way
-// to the host, says nothing of that.
-bool IntroQueue::lacks_room() const {
-  const std::size_t credit = std::size_t{1} << credit_;
-  const std::size_t backlog = lively() && !slow() ? std::min(credit, kUnpaced) : credit;
-  const bool spent = forwarded_.size() + waiting_.size() >= backlog;
-  return load_ == wire::Load::kFull || (spent && !has_stalled());
+// More come than the host's circuit carries, though the host answers promptly and gives credit. Any
+// other backlog may be the doing of a relay on the way, so only the host can call it busy.
+bool IntroQueue::overflows() const {
+  const bool answers = commons_.scheduler.now() - answered_ < kLively && !slow() && !has_stalled();
+  const bool had_credit = commons_.scheduler.now() - credit_spent_ >= kLongestWait;
+  return answers && had_credit && forwarded_.size() + waiting_.size() >= kUnpaced;
 }
 
-void IntroQueue::give_up_on(Caller caller, bool crowd, bool overdue) {
-  crowd ? turn_away(std::move(caller), overdue) : tell_unheard(std::move(caller.hop));
+void IntroQueue::give_up_on(Caller caller, bool overflow, bool overdue) {
+  overflow || load_ == wire::Load::kFull ? turn_away(std::move(caller), overdue)
+                                         : tell_unheard(std::move(caller.hop));
 }
 
 std::size_t IntroQueue::room(puzzle::Effort effort) const {
@@ -252,9 +261,9 @@ void IntroQueue::shed() {
     turn_away(take(serial));
   }
   const Time stale = too_early(kLongestWait);
-  const bool crowd = lacks_room();
+  const bool overflow = overflows();
   while (!waiting_.empty() && waiting_.begin()->second.since <= stale) {
-    give_up_on(take(waiting_.begin()->first), crowd);
+    give_up_on(take(waiting_.begin()->first), overflow);
   }
   if (!flooded()) return;
   for (auto unpaid = ranks_.lower_bound(rank(0, 0)); unpaid != ranks_.end();) {
@@ -269,7 +278,7 @@ void IntroQueue::shed_forwarded() {
   const Time stale = too_early(wire::kHostOverdue);
   for (auto& [number, caller] : forwarded_) {
     if (caller.arrived > stale || !caller.hop) continue;
-    give_up_on({.hop = std::move(caller.hop), .effort = caller.effort}, lacks_room(), true);
+    give_up_on({.hop = std::move(caller.hop), .effort = caller.effort}, overflows(), true);
   }
 }
 
@@ -340,6 +349,7 @@ void IntroQueue::hear(ByteSpan message) {
   const auto* said = decoded ? std::get_if<wire::Answers>(&*decoded) : nullptr;
   if (said == nullptr || said->credit > wire::kMostCredit) return on_over();
   const bool late = silence() >= kLively;
+  if (forwarded_.size() >= std::size_t{1} << credit_) credit_spent_ = commons_.scheduler.now();
   heard_ = commons_.scheduler.now();
   if (late) slow_until_ = heard_ + kSlowFor;
   if (std::exchange(presence_, Presence::kHeard) == Presence::kWarned)
@@ -368,6 +378,7 @@ bool IntroQueue::settle(const wire::Answer& answer) {
   if (!entry) return false;
   Caller& caller = entry.mapped();
   answer_rate_.count(heard_);
+  answered_ = heard_;
   last_answer_ = heard_ - caller.since;
   using Alarm = FalseAlarms<std::uint64_t>::Alarm;
   commons_.late_hosts.note(last_answer_ > time_to_answer() ? std::optional(Alarm{number_, heard_})
@@ -386,7 +397,7 @@ bool IntroQueue::settle(const wire::Answer& answer) {
     case wire::Verdict::kLate:
       // If it was not, the host's clock has jumped. A step in this one makes it compare them anew.
       if (last_answer_ < wire::kHostSilence) epoch_ -= wire::kHostOverdue;
-      tell(caller.hop, wire::IntroUnheard{.slow = true});
+      tell(caller.hop, unheard(true, true));
       return true;
   }
   accepted_rate_.count(heard_);

@@ -31,8 +31,8 @@ struct IntroCommons {
 // One registration at an introduction point: the host's circuit, and the clients that wait for it.
 //
 // Every client that stays gets exactly one outcome, within wire::kLongestIntroduction. Busy is said
-// only on the host's word, or for the spent credit of a host that was lately heard, and gone only
-// on its word. An idle one takes about 800 bytes, and each waiting client about 600.
+// only on the host's word or when the queue overflows, and gone only on its word. An idle one takes
+// about 800 bytes, and each waiting client about 600.
 class IntroQueue {
  public:
   static constexpr std::size_t kMostWaiting = 4096;
@@ -91,7 +91,7 @@ class IntroQueue {
   void enqueue(std::uint64_t serial, puzzle::Effort effort);
   Caller take(std::uint64_t serial);
   void turn_away(Caller caller, bool overdue = false);
-  void give_up_on(Caller caller, bool crowd, bool overdue = false);
+  void give_up_on(Caller caller, bool overflow, bool overdue = false);
   void tell_unheard(std::unique_ptr<Hop> client);
   void tell_gone(std::unique_ptr<Hop> client);
   Time too_early(Duration longest_wait) const;
@@ -101,13 +101,15 @@ class IntroQueue {
   std::size_t window() const;
   std::size_t unused() const { return std::max(window(), forwarded_.size()) - forwarded_.size(); }
   bool lively() const;
+  // The same, or it is slow and has not been silent for too long.
+  bool is_heard() const;
   // An answer has lately come late, so silence is more likely a thin line than a dead host.
   bool slow() const { return commons_.scheduler.now() < slow_until_; }
   // In the last minute.
   bool was_slow() const;
   bool full() const { return load_ == wire::Load::kFull && lively(); }
   bool has_stalled() const;
-  bool lacks_room() const;
+  bool overflows() const;
   bool flooded() const;
   bool crowded() const;
   Duration silence() const;
@@ -131,6 +133,8 @@ class IntroQueue {
   // When the clock that the host is shown read 0.
   Time epoch_;
   Time heard_{};
+  Time answered_{};
+  Time credit_spent_{};
   Time slow_until_{};
   Presence presence_ = Presence::kHeard;
   // A client has been told so since the host last spoke.

@@ -60,6 +60,10 @@ bool Reception::expects_resumes() const { return origin_.loop().now() < last_res
 void Reception::receive(Introduction introduction) {
   Visit& visit = visits_.add(std::make_unique<Visit>(Visit{std::move(introduction)}));
   const auto go_on = [this, &visit](std::shared_ptr<const HostHandshake> hello) {
+    if (visit.introduction.late) {
+      if (!hello || hurried_by(*hello) == nullptr) return void(visits_.remove(visit));
+      visit.introduction.preview.goes_first = visit.refused = true;
+    }
     if (!hello) return consider_knock(visit);
     visit.handshake = std::move(hello);
     consider(visit);
@@ -225,19 +229,21 @@ void Reception::join(Visit& visit, HostHandshake::Accepted accepted) {
   visit.established = std::move(accepted.established);
   sessions_.note_greeting(visit.established->greeting.ticket.id,
                           visit.established->transport.transcript);
+  Duration limit = visit.introduction.deadline - origin_.loop().now();
+  if (visit.handshake->hello().resume) {
+    visit.overdue = std::make_unique<Timer>(origin_.loop());
+    visit.overdue->start(limit, [this, &visit] { pass_deadline(visit); });
+    limit += wire::kLongestResumeJoin - wire::kLongestJoin;
+  }
   visit.dial = std::make_unique<Dial>(
       origin_, colour_, place.relay, wire::Join{place.cookie, std::move(accepted.greeting)},
-      kJoinAttempts, visit.introduction.deadline - origin_.loop().now(),
-      visit.handshake->hello().rendezvous_key);
+      kJoinAttempts, limit, visit.handshake->hello().rendezvous_key);
   visit.dial->on_reply = [this, &visit](std::unique_ptr<Circuit> circuit, ByteSpan reply) {
     arrive(visit, std::move(circuit), reply);
   };
   // The client may have had the greeting and confirmed a stream, which needs this circuit. If it
   // has not, the refusal makes it close the rendezvous.
-  visit.dial->on_overdue = [this, &visit] {
-    visit.introduction.slot.reset();
-    send_refusal(visit, why_unjoined(visit));
-  };
+  visit.dial->on_overdue = [this, &visit] { pass_deadline(visit); };
   visit.dial->on_failed = [this, &visit] {
     joining_.erase(visit.place());
     if (!visit.dial->in_doubt() && !visit.handshake->hello().claim) {
@@ -247,9 +253,19 @@ void Reception::join(Visit& visit, HostHandshake::Accepted accepted) {
   };
 }
 
+void Reception::pass_deadline(Visit& visit) {
+  visit.introduction.slot.reset();
+  // Its client may leave on the refusal, and must then get a join for its next hello.
+  const auto& resume = visit.handshake->hello().resume;
+  HostTunnel* tunnel = resume ? sessions_.find(resume->id) : nullptr;
+  if (tunnel != nullptr && tunnel->being_joined.lock() == visit.handshake)
+    tunnel->being_joined.reset();
+  send_refusal(visit, why_unjoined(visit));
+}
+
 Reason Reception::why_unjoined(const Visit& visit) const {
   const bool late = origin_.loop().now() >= visit.introduction.deadline;
-  return late && visit.introduction.crowded() ? Reason::kBusy : Reason::kRendezvousFailed;
+  return late && visit.introduction.lacks_room() ? Reason::kBusy : Reason::kRendezvousFailed;
 }
 
 void Reception::arrive(Visit& visit, std::unique_ptr<Circuit> circuit, ByteSpan reply) {

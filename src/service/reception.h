@@ -28,6 +28,7 @@ class Reception final : public Receiver {
   void receive(Introduction introduction) override;
   void read_ahead(const Introduction& introduction,
                   const std::function<void(Introduction::Preview)>& done) override;
+  bool may_resume() const override { return sessions_.has_streams(); }
   bool expects_resumes() const override;
   bool is_capped() const override { return sessions_.is_capped(); }
   std::optional<wire::EarlyStamp> early_stamp() const override;
@@ -74,6 +75,8 @@ class Reception final : public Receiver {
     std::shared_ptr<const HostHandshake> handshake;
     std::optional<Established> established;
     std::unique_ptr<Dial> dial;
+    // For a resume, whose dial goes on after its refusal is due.
+    std::unique_ptr<Timer> overdue;
     bool takes_early = false;
     bool refused = false;
 
@@ -95,6 +98,7 @@ class Reception final : public Receiver {
   std::optional<wire::Refusal::Reason> objection(const HostHandshake& handshake);
   std::optional<wire::Greeting> promise(Visit& visit);
   void join(Visit& visit, HostHandshake::Accepted accepted);
+  void pass_deadline(Visit& visit);
   void arrive(Visit& visit, std::unique_ptr<Circuit> circuit, ByteSpan reply);
   wire::Refusal::Reason why_unjoined(const Visit& visit) const;
   void refuse(Visit& visit, wire::Refusal::Reason reason);

@@ -43,6 +43,7 @@ void Watchdog::heard(Time now) {
   quiet_since_ = sign_of_life_ = now;
   last_heard_ = now;
   lost_since_.reset();
+  unproven_moves_ = 0;
   if (std::exchange(asking_, false)) {
     recovered_ = true;
     false_alarms_ = std::min(false_alarms_ + 1, kMostDoublings);
@@ -53,6 +54,7 @@ void Watchdog::heard(Time now) {
 void Watchdog::moved(Time now) {
   quiet_since_ = now;
   asking_ = recovered_ = false;
+  if (lost_since_) ++unproven_moves_;
 }
 
 bool Watchdog::long_lost(Time now) const { return lost_since_ && now >= *lost_since_ + kFreshLoss; }
@@ -96,10 +98,15 @@ Watchdog::Action Watchdog::poll_client(Time now, const Facts& facts) {
 
   if (quiet_since_ >= last_false_alarm_ + kFalseAlarmMemory) false_alarms_ = 0;
   const Duration usual = std::max(facts.longest_round_trip + kSlack, kLeastPatience);
-  const Duration patience = doubled(usual, false_alarms_, kMostPatience);
+  // If each circuit were left before its first answer could come, none would ever be heard.
+  const int doublings = false_alarms_ + std::max(unproven_moves_ - 1, 0);
+  const Duration patience = doubled(usual, doublings, kMostPatience);
   const bool lost = !facts.connected || (facts.owed && reached(now, quiet_since_ + patience));
   if (lost && !lost_since_) lost_since_ = now;
-  if (lost_since_ && reached(now, *lost_since_ + kResumeWithin)) return Action::kGiveUp;
+  // A circuit that came in time gets time for its first answer.
+  const bool on_trial = facts.connected && unproven_moves_ > 0;
+  if (lost_since_ && !on_trial && reached(now, *lost_since_ + kResumeWithin))
+    return Action::kGiveUp;
 
   if (lost && !asking_ && (free_ask_ || reached(now, now + asks_.wait(now)))) {
     if (!std::exchange(free_ask_, false)) asks_.spend(now);

@@ -74,6 +74,8 @@ class Watchdog {
   Allowance<> asks_{kResumeGap, kQuickResumes};
   int pings_ = 0;
   int false_alarms_ = 0;
+  // Circuits that the client has taken since it lost the far side.
+  int unproven_moves_ = 0;
   Time last_false_alarm_;
   bool dismissed_ = false;
   bool was_owed_ = false;

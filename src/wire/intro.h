@@ -39,6 +39,8 @@ inline constexpr Duration kLongestIntroduction = 6s;
 inline constexpr Duration kHostOverdue = 5s;
 // A host has joined an introduction's rendezvous, or refused it, this long after the point had it.
 inline constexpr Duration kLongestJoin = 7s;
+// For a session that resumes, it goes on trying until then, and the client keeps the rendezvous.
+inline constexpr Duration kLongestResumeJoin = 25s;
 
 // Fewer late introductions than this at one point have met a slow path, and do not show that their
 // host lacks room.
@@ -131,6 +133,10 @@ struct IntroRefused {
   Bytes sealed;
   Extensions<> extensions;
   LH_FIELDS(sealed, extensions)
+};
+// On IntroUnheard: the host is answering, and this hello was held up on the way.
+struct HeldUp {
+  static constexpr ExtensionTag kTag = may_ignore(1);
 };
 // The host is registered but silent. It may be dead, or behind a long queue.
 struct IntroUnheard {

@@ -90,9 +90,7 @@ TEST(Fetch, CountsTheWaitForItsClientTowardsItsTime) {
   while (!client.ready && !client.fault) client.run_for(1ms);
   client.freeze_network(true);
   client.cast.fabric.run_until(client.cast.zero + 25s + 100ms);
-  EXPECT_TRUE(client.fault == Fault::kTimeout || client.fault == Fault::kNoQuorum);
-  // A known issue: it blames the directories for its own dead line.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(client.fault, Fault::kTimeout), "kTimeout");
+  EXPECT_EQ(client.fault, Fault::kTimeout);
 }
 
 TEST(RestartedClient, IsReadyAtOnceAndDialsNobodyUntilItsRestEnds) {

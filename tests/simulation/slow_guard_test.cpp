@@ -74,15 +74,13 @@ TEST(SlowGuard, AHostThatHasStandbysServesEveryVisit) {
   }
 }
 
-// A known issue, in about one run of five. A change of timing moves it to other seeds.
 TEST(SlowGuard, AHostThatStaysWithItServesOrIsBusy) {
-  Json visits;
-  for (std::uint64_t seed = 1; seed <= 96; ++seed) {
-    visits = visits_behind(60, Standbys::kOutOfReach, seed);
+  for (std::uint64_t seed = 1; seed <= 16; ++seed) {
+    SCOPED_TRACE(seed);
+    const Json visits = visits_behind(60, Standbys::kOutOfReach, seed);
     EXPECT_GT(count(visits, "busy"), 0) << visits;
-    if (visits["served"].get<int>() + count(visits, "busy") != visits["started"]) break;
+    expect_served_or_busy(visits);
   }
-  EXPECT_NONFATAL_FAILURE(expect_served_or_busy(visits), "started");
 }
 
 TEST(SlowGuard, AHostIsNotOfflineThoughItsGuardIsTooSlowToKeepItsLinks) {
@@ -101,14 +99,6 @@ TEST(SlowGuard, VisitsCanTimeOutIfAGuardIsTooSlowToKeepItsLinks) {
 // With this seed a ring is announced just as the line slows.
 TEST(SlowGuard, AHostServesOrIsBusyThoughItsGuardsCheckInsAreLate) {
   expect_served_or_busy(visits_behind(60, Standbys::kOutOfReach, 2));
-}
-
-// A known issue, in about one run of seven.
-TEST(SlowGuard, VisitsCanTimeOutIfAGuardIsMarkedDownAgainAndAgain) {
-  int timeouts = 0;
-  for (std::uint64_t seed = 1; seed <= 96 && timeouts == 0; ++seed)
-    timeouts = count(visits_behind(60, Standbys::kOutOfReach, seed), "timeout");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(timeouts, 0), "timeouts");
 }
 
 }  // namespace

@@ -179,9 +179,19 @@ TEST(Instances, ASessionResumesOnlyAtItsOwnThoughThatIsNoLongerListed) {
   EXPECT_EQ(hosts.tried(), (std::vector{2, 2, 2, 2}));
 }
 
+TEST(Instances, AResumeWhoseKeyHasBeenRevokedIsToldSo) {
+  Hosts hosts({kPrimary}, {Fate::kWithdrawn});
+  hosts.aim = {.only = id_of(1), .resumes = true};
+  hosts.cached =
+      std::exchange(hosts.published, Fetched{.revision = 2, .reading = Unreadable::kKeyRejected});
+  hosts.run();
+  EXPECT_EQ(hosts.fault(), Fault::kKeyRejected);
+  EXPECT_LT(hosts.took, 5s);
+}
+
 TEST(Instances, AResumeAwaitsTheJoinOfABusyOneThoughItsCallsAreToldBusy) {
   Hosts hosts({kPrimary}, {Fate::kBusy});
-  hosts.aim.only = id_of(1);
+  hosts.aim = {.only = id_of(1), .resumes = true};
   hosts.cached = hosts.published;
   hosts.after(6s, [&] { hosts.fate = [](int, int) { return Fate::kStalls; }; });
   const Time began = hosts.scheduler.now();

@@ -129,6 +129,16 @@ TEST(Verdict, Table) {
       {"a lapse in an overload", with(&Evidence::overloaded, seen(quorum, {lapsed})), kOverloaded,
        kErrorAfter},
 
+      {"a resume in an overload", {.resumes = true, .overloaded = true}, kOverloaded, 30s},
+      {"a resume with no turn", {.resumes = true, .queued = kStart}, kOverloaded, 30s},
+      {"a resume at a busy host", with(&Evidence::resumes, seen(quorum, {busy(2s)})), kBusy, 30s},
+
+      {"held up on the way", with(&Evidence::held_up, seen(quorum, {said(Setback::kSlow)})),
+       kOverloaded, 20s},
+      {"held up, and then gone", with(&Evidence::held_up, seen(quorum, {lapsed})), kOffline, 0s},
+      {"held up, and then no quorum", with(&Evidence::held_up, seen(no_quorum, {lapsed})),
+       kNoQuorum, kErrorAfter},
+
       {"no meeting", with(&Evidence::rendezvous_failed, seen(quorum, Points(1))), kRendezvousFailed,
        30s},
       {"attempts spent", with(&Evidence::spent, seen(quorum, {unreachable})), kTimeout, 0s},

@@ -548,6 +548,24 @@ TEST_F(VisitTest, BusyIsToldWithinEightSeconds) {
   EXPECT_LE(points_tried.size(), 3);
 }
 
+TEST_F(VisitTest, AResumeComesBackToAPointThatItHasPaidInVain) {
+  aim.resumes = true;
+  always(Fate::kBusy);
+  after(9s, [this] { always(Fate::kMeets); });
+  run();
+  EXPECT_TRUE(met());
+}
+
+TEST_F(VisitTest, AResumeKeepsItsPlaceInAnOverloadThoughItsCallsAreTold) {
+  aim.resumes = overloaded = true;
+  always(Fate::kSilent);
+  const Time began = scheduler.now();
+  run(kErrorAfter);
+  EXPECT_EQ(visit->failure_of_call(began).value_or(Failure{}).fault, Fault::kOverloaded);
+  scheduler.advance(20s);
+  EXPECT_EQ(endings, 0);
+}
+
 TEST_F(VisitTest, OnePointThatAlwaysSaysBusyCannotBlockAVisit) {
   fate = [this](int point, int) { return point == points_tried[0] ? Fate::kBusy : Fate::kMeets; };
   run();

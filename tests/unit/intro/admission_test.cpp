@@ -1,5 +1,4 @@
 #include <fmt/core.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "world.h"
@@ -234,14 +233,26 @@ TEST_P(AdmissionTest, AHostWhoseIntroductionsAreHeldUpOnTheWayIsBusyAndNeverGone
   EXPECT_EQ(service_.joins, flood_.accepted);
 }
 
-// A known issue: the promise is expected to fail.
-TEST_P(AdmissionTest, APointCanSayBusyForAPopularServiceWhoseCircuitStalls) {
+TEST_P(AdmissionTest, NobodySaysBusyForAPopularServiceWhoseCircuitStalls) {
   set_capacity(2000);
   world_.offer(service_, honest_, {}, 60, 15s);
   world_.clock.advance(3s);
   world_.hold_up(4s);
   world_.clock.advance(25s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(honest_.busy, 0U), "busy");
+  EXPECT_EQ(honest_.busy, 0U);
+}
+
+TEST_P(AdmissionTest, SlowPinsMakeNoHostSayBusyAtItsUsualLoad) {
+  set_capacity(2000);
+  for (Duration* delay : {&world_.relay_delay, &world_.guard_delay}) {
+    world_.offer(service_, honest_, {}, 200, 70s);
+    world_.clock.advance(1min);
+    *delay = 2s;
+    world_.clock.advance(10s);
+    *delay = 0s;
+    world_.clock.advance(20s);
+    EXPECT_EQ(honest_.busy, 0U);
+  }
 }
 
 TEST_P(AdmissionTest, AFrozenHostIsUnheardAndNeverBusy) {

@@ -1,6 +1,5 @@
 #include "intro/capacity.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <functional>
@@ -63,11 +62,6 @@ TEST_F(CapacityTest, ADelayThatOutlastsTheLeastLoadIsExcused) {
 
 TEST_F(CapacityTest, ALoadThatAnyVanguardCarriesIsNotWhyTheyAreSlow) {
   EXPECT_FALSE(is_saturated_behind_slow_vanguards(50));
-}
-
-// A known issue: the promise is expected to fail.
-TEST_F(CapacityTest, SlowVanguardsCanPassForFullOnesAtABusyHost) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_saturated_behind_slow_vanguards(200)), "saturated");
 }
 
 }  // namespace

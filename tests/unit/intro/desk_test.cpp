@@ -1,6 +1,5 @@
 #include "intro/desk.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "relay/intro_queue.h"
@@ -27,6 +26,7 @@ class DeskTest : public testing::Test, Receiver, PointCircuit {
     done({.goes_first = introduction.sealed.size() == 1});
   }
   bool expects_resumes() const override { return expects_resumes_; }
+  bool may_resume() const override { return may_resume_; }
   bool backed_up() const override { return backed_up_; }
   void send(ByteSpan message) override {
     ++messages_;
@@ -57,41 +57,49 @@ class DeskTest : public testing::Test, Receiver, PointCircuit {
   std::size_t busy_lately_ = 0;
   std::size_t busy_earlier_ = 0;
   bool expects_resumes_ = false;
+  bool may_resume_ = false;
   bool backed_up_ = false;
 };
 
 TEST_F(DeskTest, TheTimeForAJoinCountsFromThePoint) {
   ASSERT_TRUE(forward(0s, 0s));
   EXPECT_EQ(received_.back().deadline - clock_.now(), wire::kLongestJoin);
-  EXPECT_FALSE(received_.back().crowded());
+  EXPECT_FALSE(received_.back().lacks_room());
   ASSERT_TRUE(forward(2s, 1s));
   EXPECT_NEAR(in_seconds(received_.back().deadline - clock_.now()),
               in_seconds(wire::kLongestJoin - 3s), 0.1);
-  EXPECT_TRUE(received_.back().crowded());
 }
 
-TEST_F(DeskTest, BunchedHellosAreACrowdOnlyIfTheHostsFirstHopsAreLate) {
+TEST_F(DeskTest, LateHellosAreToldBusyOnlyIfFirstHopsWaitOnTheHostsOwnLine) {
   std::vector<wire::Verdict> verdicts;
   on_sent_ = [&](ByteSpan message) {
     const auto said = std::get<wire::Answers>(wire::decode<wire::FromHost>(message).value());
     for (const wire::Answer& answer : said.answers) verdicts.push_back(answer.verdict);
   };
   ASSERT_TRUE(forward(0s, 0s));
-  for (const Duration first_hop : {50ms, 600ms}) {
+  admission_.reached_guard(50ms);
+  for (const auto& [first_hop, on_line] : {std::pair(50ms, 200ms), {600ms, 0ms}, {600ms, 200ms}}) {
+    const bool is_full = first_hop > 50ms && on_line > 0s;
+    admission_.line_queue = [queue = on_line] { return queue; };
     ASSERT_TRUE(forward(0s, 2s, wire::kLeastCrowd));
     admission_.reached_guard(first_hop);
-    EXPECT_EQ(received_.back().crowded(), first_hop > 50ms);
+    EXPECT_EQ(received_.back().lacks_room(), is_full);
     ASSERT_FALSE(forward(4s, 0s, wire::kLeastCrowd));
     clock_.advance(1s);
-    EXPECT_EQ(verdicts.back(), first_hop > 50ms ? wire::Verdict::kBusy : wire::Verdict::kLate);
+    EXPECT_EQ(verdicts.back(), is_full ? wire::Verdict::kBusy : wire::Verdict::kLate);
   }
 }
 
-// A known issue: the promise is expected to fail. If their joins are late, they are told busy.
-TEST_F(DeskTest, HellosThatTheNetworkHasBunchedCanPassForACrowd) {
+TEST_F(DeskTest, HellosThatTheNetworkHasBunchedAreNoCrowd) {
   ASSERT_TRUE(forward(0s, 0s));
   ASSERT_TRUE(forward(0s, 2s, wire::kLeastCrowd));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(received_.back().crowded()), "crowded");
+  EXPECT_FALSE(received_.back().lacks_room());
+}
+
+TEST_F(DeskTest, OneThatMayResumeASessionIsReceivedHoweverLate) {
+  may_resume_ = true;
+  ASSERT_TRUE(forward(2s, 2s));
+  EXPECT_TRUE(received_.back().late);
 }
 
 TEST_F(DeskTest, AResumePassesThoseWhoHavePaidAndALineThatIsBackedUp) {
@@ -147,7 +155,7 @@ TEST_F(DeskTest, AJumpOfTheHostsOwnClockMakesNobodyBusy) {
     clock_.stall(jump);
     began_ += jump;
     EXPECT_TRUE(forward(0s, 0s));
-    EXPECT_FALSE(received_.back().crowded());
+    EXPECT_FALSE(received_.back().lacks_room());
   }
 }
 
@@ -184,7 +192,7 @@ TEST_F(DeskTest, ASmallJumpOfTheHostsOwnClockCostsOneTryAndMakesNobodyBusy) {
     clock_.stall(jump);
     EXPECT_TRUE(std::holds_alternative<wire::IntroUnheard>(visit()));
     EXPECT_TRUE(std::holds_alternative<wire::IntroAccepted>(visit()));
-    EXPECT_FALSE(received_.back().crowded());
+    EXPECT_FALSE(received_.back().lacks_room());
   }
 }
 

@@ -184,9 +184,13 @@ TEST_F(PointSetTest, ServicesWithStreamsAreMendedFirstAndThenThoseLatelyVisited)
   for (const NodeId& relay : world_.dialled) world_.cut(relay);
   world_.clock.advance(kOneWay + 10ms);
   ASSERT_EQ(mended(in_use), 0);
+  const Time cut = world_.clock.now();
   await(in_use);
-  EXPECT_LT(mended(visited), 20);
+  const Duration taken = world_.clock.now() - cut;
+  // They have places of their own, and so take none from the others.
+  EXPECT_GE(mended(visited), 16);
   await(visited);
+  EXPECT_LT(taken, (world_.clock.now() - cut) * 2 / 3);
   EXPECT_LT(mended(idle), 40);
   await(idle);
 }

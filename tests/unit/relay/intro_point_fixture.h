@@ -87,8 +87,8 @@ class IntroPointTest : public testing::Test {
     }
     return all;
   }
-  void answer(const End& host, wire::Verdict verdict) {
-    host.say(wire::Answers{.answers = {{answered_++, verdict}}});
+  void answer(const End& host, wire::Verdict verdict, wire::Load load = wire::Load::kCalm) {
+    host.say(wire::Answers{.load = load, .answers = {{answered_++, verdict}}});
     clock_.advance(5ms);
   }
   void keep_talking(const End& host, Duration span, wire::Load load = wire::Load::kCalm) {

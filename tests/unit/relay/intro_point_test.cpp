@@ -154,11 +154,11 @@ TEST_F(IntroPointTest, AFewThatAreLateTogetherAreNotToldBusyByACalmHostsPoint) {
   EXPECT_EQ(first.replies(), "WUK");
 }
 
-TEST_F(IntroPointTest, AHostThatHasAnsweredLateIsBusyForSixSecondsOfSilence) {
+TEST_F(IntroPointTest, AFullHostThatHasAnsweredLateIsBusyForSixSecondsOfSilence) {
   const End& host = enrol(3);
   const End& first = introduce(1);
   clock_.advance(4s);
-  answer(host, wire::Verdict::kAccepted);
+  answer(host, wire::Verdict::kAccepted, wire::Load::kFull);
   EXPECT_EQ(first.replies(), "WUK");
 
   const End& second = introduce(2);
@@ -168,6 +168,22 @@ TEST_F(IntroPointTest, AHostThatHasAnsweredLateIsBusyForSixSecondsOfSilence) {
   EXPECT_EQ(second.replies(), "WB");
   clock_.advance(200ms);
   EXPECT_EQ(introduce(4).replies(), "U");
+}
+
+TEST_F(IntroPointTest, AHelloIsSaidToBeHeldUpOnlyWhileItsCalmHostIsHeard) {
+  const End& host = enrol(3);
+  const auto is_held_up = [this] {
+    const End& client = introduce(1);
+    clock_.advance(wire::kLongestIntroduction - 50ms);
+    const auto reply = wire::decode<wire::IntroReply>(client.heard.back());
+    return std::get<wire::IntroUnheard>(reply.value())
+        .extensions.find(wire::HeldUp::kTag)
+        .has_value();
+  };
+  EXPECT_FALSE(is_held_up());
+  answer(host, wire::Verdict::kAccepted);
+  EXPECT_TRUE(is_held_up());
+  EXPECT_FALSE(is_held_up());
 }
 
 TEST_F(IntroPointTest, AVisitorIsToldWhetherASilentHostHasLatelyBeenSlow) {
@@ -383,7 +399,7 @@ TEST_F(IntroPointTest, WorkThatIsNeverCheckedDoesNotMakeAHostGone) {
   const End& second = introduce(2, solve(2, seed, 3));
   clock_.advance(IntroQueue::kLongestWait + 200ms);
   ASSERT_EQ(forwarded(host).back(), std::pair(1, 0));
-  answer(host, wire::Verdict::kAccepted);
+  answer(host, wire::Verdict::kAccepted, wire::Load::kFull);
   EXPECT_EQ(first.replies(), "WA");
   EXPECT_EQ(second.replies(), "WB");
 }

@@ -138,6 +138,41 @@ TEST(Resume, AnOutageThatASessionSatOutDoesNotSlowItsNextRepair) {
   EXPECT_LT(world.run_until([&] { return world.asks.size() == 2; }), 900ms);
 }
 
+TEST(Resume, ACircuitWhoseFirstAnswerIsSlowIsNotLeftForEver) {
+  World world;
+  Talk& talk = world.open();
+  world.clock.advance(1s);
+  world.circuit->cut();
+  talk.visitor.write(10);
+  const Time end = world.clock.now() + 1min;
+  for (int moves = 0; world.clock.now() < end; world.clock.advance(1ms)) {
+    if (std::exchange(moves, world.resumes) == world.resumes) continue;
+    world.circuit->freeze();
+    world.after(11s, [circuit = world.circuit] { circuit->thaw(); });
+  }
+  EXPECT_EQ(talk.backend.received, 10U);
+  EXPECT_FALSE(talk.visitor.saw_reset);
+}
+
+TEST(Resume, ACircuitThatComesJustInTimeGetsItsFirstAnswer) {
+  World world({.one_way = 500ms});
+  Talk& talk = world.open();
+  world.clock.advance(3s);
+  world.reachable = false;
+  world.circuit->cut();
+  talk.visitor.write(10);
+  world.clock.advance(kResumeWithin - 4s);
+  world.reachable = true;
+  world.run_until([&] { return world.resumes > 0; });
+  world.circuit->freeze();
+  world.reachable = false;
+  world.clock.advance(5s);
+  world.circuit->thaw();
+  world.clock.advance(10s);
+  EXPECT_EQ(talk.backend.received, 10U);
+  EXPECT_FALSE(talk.visitor.saw_reset);
+}
+
 TEST(Resume, HostWaitsForAClientThatItHasOnlyHeardAskToResume) {
   World world;
   world.reachable = false;
