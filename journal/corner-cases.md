@@ -56,7 +56,8 @@ These hold in 0.5.0. They were [moved out of the manual](manual.md), since few u
 - What the program leaves running gets SIGTERM when `run` ends, and SIGKILL 5 s later. `TCP_DEFER_ACCEPT` has no effect inside.
 - Only root's program has the same process ids inside as outside. Root keeps its power over files and users, and no other.
 - Where a mount covers a part of `/proc`, as in some containers, the program's `/proc` has only `cpuinfo`, `meminfo` and `sys`.
-- A signal ends the wait for delivery, unless `run` was started with that signal ignored. If the program has failed, `run` waits 60 s at most.
+- A signal ends the wait for delivery, unless `run` was started with that signal ignored. If the program has failed, `run` waits 60 s at most. Otherwise it exits 121 an hour after the client has taken the last byte.
+- A published port has a backlog of half the server's, and at least 64. It is closed while the server has accepted nobody for a minute.
 - If a visitor's host takes no more of an answer for 60 s, `run` leaves the rest for the client to send, and exits 121. The client keeps 256 MiB of such answers, and then drops first those whose visitors have stopped.
   If it cannot take one, as with `--until-unused`, the visitor is cut off and `run` exits 1. If a process inside still holds the connection, a reset follows what it has sent.
 - If a service goes on sending to a program that has closed, `run` drops that. Past 1 MiB of it, `run` waits 30 s at most for the receipt.

@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "backend/alias.h"
-#include "backend/deaf_listener.h"
+#include "runtime/deaf_listener.h"
 
 namespace lh {
 namespace {

@@ -26,12 +26,15 @@ bool is_ping(ByteSpan bytes) {
 
 class BackendUse::Connection final : public Pipe {
  public:
-  Connection(std::shared_ptr<BackendUse> use, std::unique_ptr<Pipe> pipe, std::size_t preamble)
+  Connection(std::shared_ptr<BackendUse> use, std::unique_ptr<Pipe> pipe,
+             std::optional<std::size_t> preamble)
       : use_(std::move(use)),
         place_(use_->connections_.insert(use_->connections_.end(), this)),
         pipe_(std::move(pipe)),
-        preamble_(preamble),
-        tell_(use_->scheduler_) {}
+        preamble_(preamble.value_or(0)),
+        tell_(use_->scheduler_) {
+    if (!preamble) turns_.give_up();
+  }
   ~Connection() override { use_->connections_.erase(place_); }
 
   Transfer read(MutableBytes into) override {
@@ -42,6 +45,8 @@ class BackendUse::Connection final : public Pipe {
       // What waited in a buffer says nothing of the program.
       if (drained_) use_->record_->occupied = sent_ = carried_;
       behind_probe_.reset();
+      overtook_.reset();
+      use_->newest_served_ = std::max(use_->newest_served_, made_);
       if (!is(State::kUpgraded)) {
         turns_.take_response(ByteSpan(into).first(got.size));
         if (is(State::kUpgraded)) asked_ = carried_;
@@ -59,8 +64,10 @@ class BackendUse::Connection final : public Pipe {
     }
     const Transfer sent = pipe_->write(bytes);
     written_ += static_cast<std::int64_t>(sent.size);
-    if (sent.size > 0 && is(State::kIdle))
+    if (sent.size > 0 && is(State::kIdle)) {
       awaited_ = behind_probe_ != use_->answers_ && std::max(asked_, sent_) > use_->cleared_;
+      overtook_ = awaited_ ? std::nullopt : late_probe();
+    }
     // A WebSocket has a worker from its start or never. Any byte of a request may take one.
     if (sent.size > 0 && !is(State::kUpgraded)) asked_ = now();
     if (sent.size > 0 && !is_ping(bytes)) carried_ = now();
@@ -104,7 +111,20 @@ class BackendUse::Connection final : public Pipe {
 
   enum class Finding : std::uint8_t { kNothing, kIdleHolder, kQuietHolder, kOccupied };
 
-  Finding survey(bool has_baseline) {
+  // It came after the probe, and has been read whole. Its worker has not let go of it.
+  bool is_stuck_past_probe() const {
+    return overtook_ == use_->answers_ && is(State::kAnswering) && seen_ && taken_ == written_;
+  }
+
+  // Whether it took a worker between those times, and may still have it.
+  bool may_hold_worker_from(Time first, Time last) const {
+    const auto is_between = [&](Time time) { return first < time && time <= last; };
+    if (!pipe_ || backend_ended_) return false;
+    return is_between(made_) || (is_between(asked_) && !on_readable_);
+  }
+
+  // With `has_workers`, the program is known to read new requests without one being freed.
+  Finding survey(bool has_baseline, bool has_workers = false) {
     if (!pipe_) return Finding::kNothing;
     // Nothing is read from the backend while the visitor has no room for it.
     const bool held_up = !on_readable_ && !backend_ended_ && !is(State::kIdle);
@@ -117,6 +137,7 @@ class BackendUse::Connection final : public Pipe {
     seen_ = unread.seen;
     // A program that has hung with workers to spare still reads each whole request at once.
     const bool was_behind = std::exchange(behind_, unread.bytes > 0);
+    if (has_workers && overtook_ == use_->answers_) return Finding::kNothing;
     if (moved && seen_ && (std::exchange(awaited_, false) || was_behind || !is(State::kAnswering)))
       return Finding::kOccupied;
 
@@ -150,6 +171,10 @@ class BackendUse::Connection final : public Pipe {
     wake_all();
   }
   bool is_cut() const { return last_reading_ == ReadState::kLost; }
+  // While a probe is late: how many have been answered.
+  std::optional<std::uint64_t> late_probe() const {
+    return now() < use_->surveyed_ + kStaleSurvey ? std::optional(use_->answers_) : std::nullopt;
+  }
   Time now() const { return use_->scheduler_.now(); }
   bool is(State state) const { return pipe_ && turns_.state() == state; }
 
@@ -171,6 +196,7 @@ class BackendUse::Connection final : public Pipe {
   ReadState last_reading_ = ReadState::kLost;
   std::size_t preamble_;
   HttpTurns turns_;
+  const Time made_ = now();
   // When the visitor last began something that may take a worker, and when the program last sent.
   Time asked_ = now();
   Time sent_ = Time::min();
@@ -181,10 +207,10 @@ class BackendUse::Connection final : public Pipe {
   std::int64_t taken_ = 0;
   bool seen_ = false;
   bool behind_ = false;
-  // One that is made while a probe is late gets a worker only after that probe. This is how
-  // many had been answered by then.
-  std::optional<std::uint64_t> behind_probe_ =
-      now() < use_->surveyed_ + kStaleSurvey ? std::optional(use_->answers_) : std::nullopt;
+  // One that is made while a probe is late gets a worker only after that probe.
+  std::optional<std::uint64_t> behind_probe_ = late_probe();
+  // The same for its present request, if no worker was waiting for that, and none has answered it.
+  std::optional<std::uint64_t> overtook_;
   // The last worker may have been waiting for the present request.
   bool awaited_ = false;
   // The last read left nothing in the kernel.
@@ -203,7 +229,8 @@ void BackendUse::note_connection(Pipe& pipe) {
 }
 
 std::unique_ptr<Pipe> BackendUse::follow(std::shared_ptr<BackendUse> use,
-                                         std::unique_ptr<Pipe> pipe, std::size_t preamble) {
+                                         std::unique_ptr<Pipe> pipe,
+                                         std::optional<std::size_t> preamble) {
   return std::make_unique<Connection>(std::move(use), std::move(pipe), preamble);
 }
 
@@ -218,11 +245,22 @@ void BackendUse::survey() {
   const Time now = scheduler_.now();
   if (now < surveyed_ + kSurveyGap) return;
   const bool has_baseline = now < std::exchange(surveyed_, now) + kStaleSurvey;
+  const bool has_workers = std::ranges::any_of(connections_, &Connection::is_stuck_past_probe);
   for (Connection* connection : connections_) {
-    const Connection::Finding found = connection->survey(has_baseline);
+    const Connection::Finding found = connection->survey(has_baseline, has_workers);
     if (found == Connection::Finding::kOccupied) record_->occupied = now;
     if (found == Connection::Finding::kQuietHolder) record_->kept_quiet = now;
   }
+}
+
+void BackendUse::survey_neighbour(const BackendUse& other, Time probed) {
+  const Time last = probed + kDispatch;
+  // It has had a worker for a later caller, so those are not what the probe waits for.
+  if (&other == this || other.newest_served_ > last) return;
+  const auto may_hold = [&](const Connection* it) {
+    return it->may_hold_worker_from(cleared_, last);
+  };
+  if (std::ranges::any_of(other.connections_, may_hold)) record_->occupied = scheduler_.now();
 }
 
 void BackendUse::free_workers(bool quiet_too) {

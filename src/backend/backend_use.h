@@ -21,9 +21,10 @@ class BackendUse {
   BackendUse(Scheduler& scheduler, std::shared_ptr<BackendRecord> record)
       : scheduler_(scheduler), record_(std::move(record)) {}
 
-  // The first `preamble` bytes that are written to it are not HTTP.
+  // The first `preamble` bytes that are written to it are not HTTP. With none given, no bytes are
+  // parsed, which is for a backend that has no probe yet.
   static std::unique_ptr<Pipe> follow(std::shared_ptr<BackendUse> use, std::unique_ptr<Pipe> pipe,
-                                      std::size_t preamble);
+                                      std::optional<std::size_t> preamble);
 
   // A probe that was sent then has been answered.
   void note_answer(Time sent);
@@ -32,6 +33,9 @@ class BackendUse {
   void note_unattended_callers(bool any) { record_->has_unattended_callers = any; }
   // Brings the record up to date. This asks the kernel, so it is only for a probe that is late.
   void survey();
+  // Another port may lead to the same program. Marks this backend as occupied if a connection there
+  // may have taken its last worker, just before a probe that was sent then and is unanswered.
+  void survey_neighbour(const BackendUse& other, Time probed);
   const BackendRecord& record() const { return *record_; }
 
   // Of those that may hold the last worker, closes the ones that are between requests.
@@ -48,6 +52,8 @@ class BackendUse {
   // Whatever a connection has waited for since before this, it leaves a worker free.
   Time cleared_ = Time::min();
   Time surveyed_ = Time::min();
+  // When the newest connection was made that the backend has spoken on.
+  Time newest_served_ = Time::min();
   std::uint64_t answers_ = 0;
 };
 

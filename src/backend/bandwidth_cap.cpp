@@ -20,6 +20,10 @@ constexpr std::uint64_t kMostTurn = 16 << 10;
 constexpr std::uint64_t kSetUp = 6 << 10;
 // A service that has had more than its part is within it again after so long.
 constexpr Duration kLongestDebt = 1min;
+// A client takes a long silence for a broken path, but learns a delay that grows by small steps.
+constexpr Duration kFirstAckHold = 200ms;
+constexpr Duration kAckHoldStep = 50ms;
+constexpr Duration kLongestAckHold = 4s;
 
 }  // namespace
 
@@ -94,11 +98,37 @@ class BandwidthCap::Turn {
   Timer wake_;
 };
 
+// One session's acknowledgements that leave in cells of their own.
+class BandwidthCap::AckTurn {
+ public:
+  explicit AckTurn(Part& part) : part_(part) {}
+
+  bool take(Duration waited) {
+    BandwidthCap& cap = part_.cap_;
+    const Time now = cap.scheduler_.now();
+    if (now < next_ && waited < longest_) return false;
+    longest_ = std::clamp(waited + kAckHoldStep, kFirstAckHold, kLongestAckHold);
+    // Any more are overhead, or a crowd would leave a debt that outlasted it.
+    next_ = cap.sending_.load();
+    if (next_ > now + kLongestAckHold) return true;
+    cap.paid_ += kCellSize;
+    part_.pay(kCellSize);
+    next_ = cap.pay(cap.sending_, kCellSize, now);
+    return true;
+  }
+
+ private:
+  Part& part_;
+  Time next_ = Time::min();
+  Duration longest_ = kFirstAckHold;
+};
+
 struct BandwidthCap::Turns {
   Turns(BandwidthCap& cap, Part& part)
-      : sending(part, cap.sending_), receiving(part, cap.receiving_) {}
+      : sending(part, cap.sending_), receiving(part, cap.receiving_), acks(part) {}
   Turn sending;
   Turn receiving;
+  AckTurn acks;
 };
 
 class BandwidthCap::Metered final : public FilterPipe {
@@ -155,6 +185,10 @@ std::shared_ptr<BandwidthCap::Turns> BandwidthCap::Part::make_turns() {
 std::unique_ptr<Pipe> BandwidthCap::meter(std::unique_ptr<Pipe> pipe,
                                           std::shared_ptr<Turns> turns) {
   return std::make_unique<Metered>(*this, std::move(pipe), std::move(turns));
+}
+
+std::function<bool(Duration)> BandwidthCap::ration_acks(std::shared_ptr<Turns> turns) {
+  return [turns = std::move(turns)](Duration waited) { return turns->acks.take(waited); };
 }
 
 bool BandwidthCap::has_room() { return is_round_within(kLongestRound); }

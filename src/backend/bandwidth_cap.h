@@ -15,8 +15,8 @@ class BandwidthCap {
   // One session's share, which its streams have in common.
   struct Turns;
 
-  // One service's use. While that is within an equal part of half the cap, the service has room
-  // for a little longer than the others. So a crowd at one leaves room at another.
+  // The use of one port of one service. While that is within an equal part of half the cap, it has
+  // room for a little longer than the others. So a crowd at one leaves room at another.
   // This decides only who is let in: turns go by session.
   class Part {
    public:
@@ -47,9 +47,13 @@ class BandwidthCap {
   bool has_room();
   // This must outlive the result.
   std::unique_ptr<Pipe> meter(std::unique_ptr<Pipe> pipe, std::shared_ptr<Turns> turns);
+  // For HostTunnel::ration_acks. A visitor's short messages cannot be held back, but one cell can
+  // acknowledge many, so those cells take turns too. This must outlive the result.
+  static std::function<bool(Duration)> ration_acks(std::shared_ptr<Turns> turns);
 
  private:
   class Turn;
+  class AckTurn;
   class Metered;
   using Clock = std::atomic<Time>;
 

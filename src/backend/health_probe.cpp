@@ -62,7 +62,10 @@ void HealthProbe::judge_silence() {
   ++*unanswered_;
   ++silent_;
   BackendUse& use = use_();
-  if (unanswered_ >= kLate) use.survey();
+  if (unanswered_ >= kLate) {
+    use.survey();
+    for (const BackendUse* other : neighbours()) use.survey_neighbour(*other, unanswered_since_);
+  }
   const BackendRecord& record = use.record();
   if (record.occupied.load() > explained_ ||
       (record.kept_quiet.load() > explained_ && (failure_ || !could_yield()))) {
@@ -88,6 +91,7 @@ void HealthProbe::dial() {
   response_.reset();
   if (!unanswered_) {
     unanswered_ = 0;
+    unanswered_since_ = loop_.now();
     restart_silence();
   }
   socket_ = Socket::connect(loop_, backend_.address(), [this](std::error_code error) {

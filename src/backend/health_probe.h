@@ -26,6 +26,10 @@ class HealthProbe {
 
   // Whether another host could take over. If not, even a quiet WebSocket is kept.
   std::function<bool()> could_yield = [] { return false; };
+  // Those of all its service's ports.
+  std::function<std::vector<const BackendUse*>()> neighbours = [] {
+    return std::vector<const BackendUse*>();
+  };
   // `failure`, `has_judged` or `wants_room` has changed.
   Callback<> on_change;
 
@@ -57,6 +61,7 @@ class HealthProbe {
   int since_dial_ = 0;
   // Since the first probe that is still unanswered.
   std::optional<int> unanswered_;
+  Time unanswered_since_;
   // Of those, since anything last explained that.
   int silent_ = 0;
   // Since the first of a run of bad answers.

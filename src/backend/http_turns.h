@@ -25,6 +25,7 @@ class HttpTurns {
   void take_request(ByteSpan bytes);
   void take_response(ByteSpan bytes);
   State state() const;
+  void give_up(State lasting = State::kOpaque);
 
  private:
   struct Direction {
@@ -33,7 +34,6 @@ class HttpTurns {
     std::optional<HttpMessage> message;
     std::size_t head_weight = 0;
   };
-  void give_up(State lasting = State::kOpaque);
 
   Direction request_;
   Direction response_;

@@ -2,8 +2,8 @@
 
 #include <fmt/core.h>
 
-#include "backend/deaf_listener.h"
 #include "backend/health_probe.h"
+#include "runtime/deaf_listener.h"
 
 namespace lh {
 namespace {
@@ -102,6 +102,7 @@ PortHealth::PortHealth(Loop& loop, Servers& servers, const Port& port,
     probe_ = std::make_unique<HealthProbe>(
         loop, *backend_, [this]() -> BackendUse& { return visitors_->use; }, *request);
     probe_->could_yield = [this] { return could_yield(); };
+    probe_->neighbours = [this] { return neighbours(); };
     probe_->on_change = [this] {
       review_hold();
       on_change();
@@ -159,8 +160,10 @@ bool PortHealth::is_known() const {
 std::unique_ptr<Pipe> PortHealth::follow(std::unique_ptr<Pipe> pipe, std::size_t preamble) {
   follow_address();
   visitors_->use.note_connection(*pipe);
-  if (visitors_->probes == 0) return pipe;
-  return BackendUse::follow({visitors_, &visitors_->use}, std::move(pipe), preamble);
+  return BackendUse::follow({visitors_, &visitors_->use}, std::move(pipe),
+                            visitors_->probes > 0 ? std::optional(preamble) : std::nullopt);
 }
+
+const BackendUse& PortHealth::use() const { return visitors_->use; }
 
 }  // namespace lh

@@ -7,6 +7,7 @@
 
 namespace lh {
 
+class BackendUse;
 class HealthProbe;
 
 // Whether the backend of one port is fit to serve: it listens, and passes its health check if it
@@ -41,6 +42,7 @@ class PortHealth {
   bool is_known() const;
   // Every visitor's connection must pass through here. See BackendUse.
   std::unique_ptr<Pipe> follow(std::unique_ptr<Pipe> pipe, std::size_t preamble);
+  const BackendUse& use() const;
 
   // Names its backend and probe, if those are well.
   std::optional<std::string> passed_check() const;
@@ -49,6 +51,7 @@ class PortHealth {
 
   // See HealthProbe.
   std::function<bool()> could_yield;
+  std::function<std::vector<const BackendUse*>()> neighbours;
   // `ailment` or `is_known` may have changed. The handler must not destroy any port's health.
   Callback<> on_change;
 

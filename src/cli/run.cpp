@@ -32,6 +32,10 @@ namespace lh {
 namespace {
 
 constexpr Duration kSlowestLook = 50ms;
+// For receipts, when the client has all the bytes and will deliver them without us.
+constexpr Duration kLongestWaitForReading = 1h;
+
+enum class Lingered : std::uint8_t { kToTheEnd, kLeftUnread, kCutShort };
 
 using Publications = std::vector<std::pair<std::uint16_t, SocketAddress>>;
 
@@ -113,12 +117,15 @@ void pass_on_signals(SystemLoop& loop, const std::optional<Child>& program, bool
 }
 
 // As a kernel goes on sending for a program that has ended, however slow the reader. A signal ends
-// the wait, and a program that failed waits for services only so long. False if it was cut short.
-bool linger(SystemLoop& loop, Door& door, ProgramStreams& streams,
-            std::list<PublishedPort>& published, bool failed) {
+// the wait, and a program that failed waits for services only so long.
+Lingered linger(SystemLoop& loop, Door& door, ProgramStreams& streams,
+                std::list<PublishedPort>& published, bool failed) {
   streams.program_ended();
   const Time limit = failed ? loop.now() + kLongestQuiet : Time::max();
+  Time next_check = loop.now();
+  std::optional<Time> passed_on_at;
   bool gave_up = false;
+  bool is_left_unread = false;
   bool cut_off = false;
   Outflow sending = Outflow::kAwaitsReader;
   Time last_busy = loop.now();
@@ -127,7 +134,13 @@ bool linger(SystemLoop& loop, Door& door, ProgramStreams& streams,
   Task look = [&] {
     sending = door.wind_up();
     gave_up = sending == Outflow::kAwaitsReader && loop.now() > limit;
-    if (gave_up) sending = Outflow::kDelivered;
+    if (sending == Outflow::kAwaitsReader && loop.now() >= next_check) {
+      next_check = loop.now() + 1s;
+      passed_on_at = door.has_passed_all_on() ? std::optional(passed_on_at.value_or(loop.now()))
+                                              : std::nullopt;
+      is_left_unread = passed_on_at && loop.now() > *passed_on_at + kLongestWaitForReading;
+    }
+    if (gave_up || is_left_unread) sending = Outflow::kDelivered;
     for (PublishedPort& port : published) sending = std::max(sending, port.wind_up());
     if (sending == Outflow::kAwaitsReader) {
       last_busy = loop.now();
@@ -145,7 +158,33 @@ bool linger(SystemLoop& loop, Door& door, ProgramStreams& streams,
   if (cut_off || sending == Outflow::kAwaitsWriter) {
     log::warning("connections that outlived the program were reset");
   }
-  return !gave_up && sending != Outflow::kAwaitsReader;
+  if (gave_up || sending == Outflow::kAwaitsReader) return Lingered::kCutShort;
+  return is_left_unread ? Lingered::kLeftUnread : Lingered::kToTheEnd;
+}
+
+// The exit status, given the program's.
+int conclude(int status, Lingered lingered, const ProgramStreams& streams,
+             std::list<PublishedPort>& published, const Path& state) {
+  ProgramStreams::Verdict sent = streams.verdict();
+  if (lingered == Lingered::kLeftUnread) {
+    sent = streams.verdict_of_ended();
+    sent.doubts.insert("after an hour a service has not read all that was sent, though it may yet");
+  }
+  for (PublishedPort& port : published) {
+    const Fate fate = port.hand_over(state);
+    if (fate == Fate::kLost) ++sent.losses;
+    if (fate == Fate::kInDoubt)
+      sent.doubts.insert("the client will send a slow visitor the rest of its answer");
+  }
+  if (lingered == Lingered::kCutShort || sent.losses > 0) {
+    log::warning("the program has ended, and not all that it sent was delivered");
+    return status == 0 ? exit_status_of(Fate::kLost) : status;
+  }
+  for (const std::string_view why : sent.doubts) log::warning("{}", why);
+  if (status != 0 || sent.doubts.empty()) return status;
+  const int in_doubt = exit_status_of(Fate::kInDoubt);
+  log::warning("the program succeeded; exit status {} stands only for that doubt", in_doubt);
+  return in_doubt;
 }
 
 int run_program(const Arguments& arguments) {
@@ -175,6 +214,7 @@ int run_program(const Arguments& arguments) {
   RemoteResolver names(loop, arguments["state"].path());
   NameServer name_server(loop, enclosure->open_socket(AF_INET, SOCK_DGRAM), book, names);
   numbers.on_more = [&] { name_server.answer_waiting(); };
+  numbers.on_none = [&] { name_server.fail_waiting(); };
   const auto listener = enclosure->listen(loop, [&](std::unique_ptr<Socket> socket) {
     const Endpoint meant = meant_by(*socket);
     const ServiceKey* service = book.service_at(load<std::uint32_t>(ByteSpan(meant.ip).last(4)));
@@ -187,7 +227,9 @@ int run_program(const Arguments& arguments) {
   PrivateMounts mounts(loop, *enclosure, kept);
   std::list<PublishedPort> published;
   for (const auto& [port, outside] : publications) {
-    published.emplace_back(loop, *enclosure, port, outside);
+    published.emplace_back(loop, *enclosure, port, outside).is_any_attended = [&published] {
+      return std::ranges::any_of(published, &PublishedPort::is_attended);
+    };
   }
 
   TerminalReturn terminal(loop);
@@ -209,23 +251,8 @@ int run_program(const Arguments& arguments) {
   // A server that is told to stop has not failed because of what was logged long ago.
   if (told_to_stop) streams->soften_past();
   const int status = program->exit_status().value_or(1);
-  const bool waited = linger(loop, door, *streams, published, status != 0);
-  ProgramStreams::Verdict sent = streams->verdict();
-  for (PublishedPort& port : published) {
-    const Fate fate = port.hand_over(arguments["state"].path());
-    if (fate == Fate::kLost) ++sent.losses;
-    if (fate == Fate::kInDoubt)
-      sent.doubts.insert("the client will send a slow visitor the rest of its answer");
-  }
-  if (!waited || sent.losses > 0) {
-    log::warning("the program has ended, and not all that it sent was delivered");
-    return status == 0 ? exit_status_of(Fate::kLost) : status;
-  }
-  for (const std::string_view why : sent.doubts) log::warning("{}", why);
-  if (status != 0 || sent.doubts.empty()) return status;
-  const int in_doubt = exit_status_of(Fate::kInDoubt);
-  log::warning("the program succeeded; exit status {} stands only for that doubt", in_doubt);
-  return in_doubt;
+  const Lingered lingered = linger(loop, door, *streams, published, status != 0);
+  return conclude(status, lingered, *streams, published, arguments["state"].path());
 }
 
 }  // namespace

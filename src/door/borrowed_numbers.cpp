@@ -7,6 +7,12 @@
 #include "door/addresses.h"
 
 namespace lh {
+namespace {
+
+// For the client's disk.
+constexpr Duration kPatience = 20s;
+
+}  // namespace
 
 std::optional<std::uint32_t> BorrowedNumbers::next() {
   if (left_ == 0) {
@@ -19,7 +25,7 @@ std::optional<std::uint32_t> BorrowedNumbers::next() {
 
 void BorrowedNumbers::ask() {
   const Json request{{"command", "address-numbers"}, {"count", batch_}};
-  question_.emplace(loop_, state_, request).on_answer = [this](const Json& answer) {
+  question_.emplace(loop_, state_, request, kPatience).on_answer = [this](const Json& answer) {
     answered(answer);
   };
 }
@@ -29,7 +35,10 @@ void BorrowedNumbers::answered(const Json& answer) {
     if (!std::exchange(warned_, true)) {
       log::warning("new names wait for the client: {}", answer.value("message", ""));
     }
-    return question_->ask_again();
+    if (answer.value("error", "") == "not_running" || question_->was_cut())
+      return question_->ask_again();
+    question_.reset();
+    return on_none();
   }
   next_ = answer["first"].get<std::uint32_t>();
   left_ = std::exchange(batch_, std::min(2 * batch_, kMostAtOnce));

@@ -5,17 +5,19 @@
 namespace lh {
 
 // Numbers for an AddressBook, from the AddressNumbers of whichever client runs in `state`. It asks
-// only when it has run out, and then until it gets some.
+// only when it has run out, and then until a client answers.
 class BorrowedNumbers {
  public:
   static constexpr std::uint32_t kMostAtOnce = 1024;
 
   BorrowedNumbers(SystemLoop& loop, Path state) : loop_(loop), state_(std::move(state)) {}
 
-  // After nothing, `on_more` follows.
+  // After nothing, one of the callbacks follows.
   std::optional<std::uint32_t> next();
 
   Callback<> on_more;
+  // The client has none to give, as when its disk is full or hung. The next call asks again.
+  Callback<> on_none;
 
  private:
   void ask();

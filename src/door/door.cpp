@@ -84,6 +84,10 @@ class Door::Passage {
     return outflow;
   }
 
+  bool has_passed_all_on() const {
+    return opened_ && !pump_->has_more(Splice::kNear) && far_socket_->left_unread().bytes == 0;
+  }
+
  private:
   void count_as_opened() {
     if (!std::exchange(opened_, true)) --door_.unopened_;
@@ -100,6 +104,7 @@ class Door::Passage {
     if (streams) dialling_->write(wire::encode(request_));
     auto far = pipe_of(std::move(dialling_));
     Pipe& socket = *far;
+    far_socket_ = &socket;
     if (streams) far = door_pipe(door_.loop_, std::move(far), DoorSide::kDoor);
     Pump& pump = pump_.emplace(door_.loop_, std::move(near_), std::move(far));
     pump.receipt_wait = [this](std::uint64_t dropped) -> std::optional<Duration> {
@@ -149,6 +154,8 @@ class Door::Passage {
   OpenFiles::Lease far_file_ = door_.files_.take();
   Bytes verdict_;
   std::optional<Pump> pump_;
+  // The pump owns it.
+  Pipe* far_socket_ = nullptr;
   bool opened_ = false;
 };
 
@@ -248,6 +255,10 @@ int exit_status_of(Fate fate) {
 
 void warn_unless_clean(const std::optional<std::string>& why) {
   if (why) log::warning("{}", *why);
+}
+
+bool Door::has_passed_all_on() const {
+  return std::ranges::all_of(passages_, &Passage::has_passed_all_on);
 }
 
 Outflow Door::wind_up() {

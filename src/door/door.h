@@ -44,6 +44,8 @@ class Door {
   void admit(std::unique_ptr<Pipe> application, const wire::DoorRequest& destination = {});
   // For when the applications have ended: see Pump::wind_up.
   Outflow wind_up();
+  // Whether the client has taken all that the applications will ever send.
+  bool has_passed_all_on() const;
 
   // Whether its last client ran only for doors, so that nobody else will start another.
   bool had_client_on_demand() const { return had_client_on_demand_; }

@@ -32,6 +32,7 @@ class Pump {
   // broken. Copying goes on as before.
   std::optional<Rest> rest_from(End from, std::size_t most);
   std::size_t held(End from) const { return sources_.at(from).held.size(); }
+  bool has_more(End from) const { return splice_.receiving(from).has_more(); }
   std::uint64_t passed(End from) const { return splice_.passed(from); }
 
   // See Splice::limit_receipt_wait. For `near`, given how much `far` has sent it in vain.

@@ -90,13 +90,12 @@ bool has_file(const inet_diag_msg& connection) {
 
 // Whether a process holds open a connection that was accepted at that port. One that its peer has
 // half-closed may still be getting its answer. Also if the kernel does not say.
-bool may_serve_anyone(std::uint8_t family, std::uint16_t port) {
+bool may_serve_anyone(const FileDescriptor& kernel, std::uint8_t family, std::uint16_t port) {
   Question request = question(family);
   request.header.nlmsg_flags |= NLM_F_DUMP;
   request.body.idiag_states = (1U << TCP_ESTABLISHED) | (1U << TCP_FIN_WAIT1) |
                               (1U << TCP_FIN_WAIT2) | (1U << TCP_CLOSE_WAIT);
   request.body.id.idiag_sport = htons(port);
-  const FileDescriptor kernel(open_diagnostics());
   send(kernel.get(), &request, sizeof request, 0);
   ByteArray<8192> block{};
   for (ssize_t got = 0; (got = recv(kernel.get(), block.data(), block.size(), MSG_DONTWAIT)) > 0;) {
@@ -204,6 +203,20 @@ bool is_listening(int diagnostics, const Endpoint& address) {
   return find_socket(diagnostics, address, {}).has_value();
 }
 
+std::optional<std::size_t> backlog_limit(int diagnostics, const Endpoint& address) {
+  const auto listener = find_socket(diagnostics, address, {});
+  return listener ? std::optional(listener->idiag_wqueue) : std::nullopt;
+}
+
+std::size_t unattended_callers_at(FileDescriptor diagnostics, const Endpoint& address) {
+  const auto listener = find_socket(diagnostics.get(), address, {});
+  if (!listener || listener->idiag_rqueue == 0) return 0;
+  // A program may listen at one port in each family.
+  const bool serves = may_serve_anyone(diagnostics, AF_INET, address.port) ||
+                      may_serve_anyone(diagnostics, AF_INET6, address.port);
+  return serves ? 0 : listener->idiag_rqueue;
+}
+
 bool is_backlog_full(int diagnostics, const Endpoint& address, const Endpoint& caller) {
   auto found = find_socket(diagnostics, address, caller);
   // What is left of an earlier connection from there hides the listener, which still gets the SYN.
@@ -234,12 +247,7 @@ std::optional<LocalReader> reader_at(int diagnostics, const Endpoint& local,
 std::size_t SystemLoop::unattended_callers(const SocketAddress& address) {
   const auto* endpoint = std::get_if<Endpoint>(&address);
   if (endpoint == nullptr || !endpoint->is_loopback()) return 0;
-  const auto listener = find_socket(*endpoint, {});
-  if (!listener || listener->idiag_rqueue == 0) return 0;
-  // A program may listen at one port in each family.
-  const bool serves =
-      may_serve_anyone(AF_INET, endpoint->port) || may_serve_anyone(AF_INET6, endpoint->port);
-  return serves ? 0 : listener->idiag_rqueue;
+  return unattended_callers_at(FileDescriptor(open_diagnostics()), *endpoint);
 }
 
 bool SystemLoop::seen_listening(const SocketAddress& address) {

@@ -113,6 +113,11 @@ class SystemPort final : public HeldPort {
     shutdown(watch_->descriptor(), SHUT_RDWR);
   }
 
+  void pause() override { acceptor_.stop(); }
+  void resume() override {
+    if (listening_) acceptor_.start(*watch_);
+  }
+
   void listen_again() override {
     if (listening_) return;
     if (inode_at(path_) != 0 && !is_dead_socket(path_))

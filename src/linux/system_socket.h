@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/file_descriptor.h"
 #include "system/sockets.h"
 
 // For sockets that were opened elsewhere, such as in another network namespace. Each call takes
@@ -26,6 +27,10 @@ int open_diagnostics();
 // Asks a NETLINK_SOCK_DIAG socket, which it leaves open, whether a connection to that address would
 // be taken.
 bool is_listening(int diagnostics, const Endpoint& address);
+// The size of that listener's backlog, if there is one.
+std::optional<std::size_t> backlog_limit(int diagnostics, const Endpoint& address);
+// As Loop::unattended_callers. It may leave that socket unfit for another question.
+std::size_t unattended_callers_at(FileDescriptor diagnostics, const Endpoint& address);
 // Whether the listener that would get that caller has no room for it. Each of several listeners on
 // one port has a backlog of its own, and the caller's address and port choose among them.
 bool is_backlog_full(int diagnostics, const Endpoint& address, const Endpoint& caller);

@@ -70,6 +70,7 @@ std::optional<Bytes> answer_dns(ByteSpan query, AddressBook& book,
   // With any subdomain in front, such as the "_xmpp-server._tcp" of a question for SRV records.
   const auto parsed = parse_address(ns_rr_name(question));
   const auto* service = named.service ? &*named.service : std::get_if<ServiceKey>(&parsed);
+  if (named.failed) service = nullptr;
   if (service == nullptr) header.flags |= named.failed ? ns_r_servfail : ns_r_nxdomain;
   // A service has no record of another type, so mail and XMPP servers fall back to its address.
   const bool found =
@@ -170,6 +171,11 @@ bool NameServer::answer(const Query& query) {
            reinterpret_cast<const sockaddr*>(&query.asker), sizeof query.asker);
   }
   return reply.has_value();
+}
+
+void NameServer::fail_waiting() {
+  for (const Query& query : std::exchange(waiting_, {}))
+    answer({query.message, query.asker, RemoteResolver::Answer{.failed = true}});
 }
 
 void NameServer::answer_waiting() {

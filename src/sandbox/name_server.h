@@ -26,6 +26,8 @@ class NameServer {
   std::uint16_t port() const { return port_; }
   // For when the book has new numbers.
   void answer_waiting();
+  // For when it will have none soon.
+  void fail_waiting();
 
  private:
   struct Query {

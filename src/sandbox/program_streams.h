@@ -36,6 +36,7 @@ class ProgramStreams {
   };
   // Of all connections, with those that are still open.
   Verdict verdict() const;
+  const Verdict& verdict_of_ended() const { return past_; }
   // The losses of those that have ended so far count only as a doubt.
   void soften_past();
 

@@ -19,6 +19,10 @@ constexpr Duration kLookEvery = 100ms;
 constexpr std::uint16_t kFirstSourcePort = 32768;
 // For the kernel to give up all that the program left in a socket.
 constexpr int kMostLooksForEnd = 20;
+// Further visitors stay in the backlog outside, where the host sees them. That is half the size of
+// the program's, or this many.
+constexpr std::size_t kMostWaiting = 16;
+constexpr std::size_t kLeastBacklog = 64;
 
 }  // namespace
 
@@ -94,33 +98,50 @@ Fate PublishedPort::hand_over(const Path& state) {
 }
 
 // A server that listens on `localhost` may take either address.
-bool PublishedPort::find_program() {
+std::optional<std::size_t> PublishedPort::find_program() {
   for (Endpoint address : {any_loopback_port(), *Endpoint::parse("[::1]:0")}) {
     address.port = inside_.port;
-    if (!is_listening(diagnostics_.get(), address)) continue;
+    const auto backlog = backlog_limit(diagnostics_.get(), address);
+    if (!backlog) continue;
     inside_ = address;
-    return true;
+    return backlog;
   }
-  return false;
+  return std::nullopt;
 }
 
 void PublishedPort::follow() {
   next_look_.start(kLookEvery, [this] { follow(); });
-  if (!find_program()) return listener_->stop_listening();
+  const auto backlog = find_program();
+  if (deaf_.is_due(loop_.now())) look_at_backlog();
+  if (!backlog || deaf_.has_hung()) return listener_->stop_listening();
   try {
     listener_->listen_again();
+    listen(listener_->descriptor(), static_cast<int>(std::max(*backlog / 2, kLeastBacklog)));
+    pace_visitors();
     warned_ = false;
   } catch (const Error& error) {
     if (!std::exchange(warned_, true)) log::warning("{}", error.what());
   }
 }
 
+// The host cannot see this, since its connections have been accepted here.
+void PublishedPort::look_at_backlog() {
+  unattended_ = unattended_callers_at(FileDescriptor(enclosure_.open_diagnostics()), inside_);
+  const bool had_hung = deaf_.has_hung();
+  deaf_.note(loop_.now(), unattended_ > 0 && !is_any_attended() ? unattended_ : 0, joined_);
+  if (deaf_.has_hung() && !had_hung) {
+    log::warning("port {} has accepted no connection for a minute, so it is closed until it does",
+                 inside_.port);
+  }
+}
+
+void PublishedPort::pace_visitors() {
+  const bool has_room = waiting_.size() < kMostWaiting && loop_.files().left() >= 2;
+  has_room ? listener_->resume() : listener_->pause();
+}
+
 void PublishedPort::admit(std::unique_ptr<Socket> socket) {
   OpenFiles& files = loop_.files();
-  if (files.left() < 2) {
-    log::warning("a visitor is turned away, since the limit of open files is reached");
-    return socket->reset_on_close(true);
-  }
   const std::optional<Endpoint> host = socket->remote();
   Visit& visit = waiting_.emplace_back();
   visit.source =
@@ -137,6 +158,7 @@ void PublishedPort::admit(std::unique_ptr<Socket> socket) {
 // One at a time. If handshakes overlap while the backlog fills, the kernel completes some for the
 // caller alone, and the program never hears of them.
 void PublishedPort::dial_next() {
+  pace_visitors();
   if (waiting_.empty() || waiting_.front().dialling) return;
   // A server may open its two listeners one after the other.
   if (!inside_.is_v4()) find_program();
@@ -166,6 +188,7 @@ void PublishedPort::join(std::error_code error) {
     return dial_next();
   }
   visits_.splice(visits_.end(), waiting_, place);
+  ++joined_;
   auto program = pipe_of(std::move(place->dialling));
   program->ask(0);
   place->host_descriptor = descriptor_of(*place->host);
@@ -176,6 +199,7 @@ void PublishedPort::join(std::error_code error) {
     const auto next = std::next(place);
     if (next != visits_.end()) next->pump->expect_reading();
     visits_.erase(place);
+    pace_visitors();
   };
   pump.open();
   dial_next();

@@ -7,13 +7,15 @@
 #include "door/pump.h"
 #include "linux/local_readers.h"
 #include "linux/system_socket.h"
+#include "runtime/deaf_listener.h"
 #include "sandbox/enclosure.h"
 #include "session/fate.h"
 
 namespace lh {
 
 // Lets a host outside reach one port of an Enclosure's loopback. It listens outside only while
-// something does inside, so that the host can tell visitors the truth. It holds the address all the
+// something does inside and has not hung, and has a backlog that fills when the program's does, so
+// that the host can tell visitors the truth. It holds the address all the
 // time, so that no other user can take them. They come from
 // kVisitorsNetwork: over TCP from one address for each of the host's, and so for each session, and
 // over a Unix socket from one for each connection.
@@ -23,6 +25,11 @@ class PublishedPort {
   PublishedPort(SystemLoop& loop, const Enclosure& enclosure, std::uint16_t port,
                 const SocketAddress& outside);
   ~PublishedPort();
+
+  // Whether the program may be serving a visitor through this port.
+  bool is_attended() const { return !visits_.empty() && unattended_ == 0; }
+  // The same through any. Such a visitor may have its last worker.
+  std::function<bool()> is_any_attended = [] { return false; };
 
   // For when the program has ended: see Pump::wind_up.
   // It does not wait for a visitor who seems to have stopped reading.
@@ -34,8 +41,11 @@ class PublishedPort {
  private:
   struct Visit;
   void keep_for_client(Visit& visit);
-  bool find_program();
+  // Returns the size of its backlog.
+  std::optional<std::size_t> find_program();
   void follow();
+  void look_at_backlog();
+  void pace_visitors();
   void admit(std::unique_ptr<Socket> socket);
   void dial_next();
   void join(std::error_code error);
@@ -51,6 +61,9 @@ class PublishedPort {
   // Only the first may be dialling.
   std::list<Visit> waiting_;
   std::list<Visit> visits_;
+  std::uint64_t joined_ = 0;
+  DeafListener deaf_;
+  std::size_t unattended_ = 0;
   bool dropped_any_ = false;
   // For reading ahead.
   std::size_t room_ = AnswerFinisher::kMostBytes;

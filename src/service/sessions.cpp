@@ -53,6 +53,8 @@ void Sessions::set_ports(const Ports& ports, std::string_view address) {
           std::make_shared<Backend>(loop_, port.backend, port.name, commons_.servers.commons);
     }
     offer.port = port;
+    if (commons_.cap && !caps_.contains(number))
+      caps_[number] = std::make_unique<BandwidthCap::Part>(*commons_.cap);
     if (port.backlog_left && !offer.room) offer.room.emplace(port.backlog_left);
     std::optional<std::string> probe;
     if (port.health) probe = preamble(port, number, {}, {}) + health_request(*port.health, address);
@@ -62,12 +64,21 @@ void Sessions::set_ports(const Ports& ports, std::string_view address) {
     offer.health =
         std::make_shared<PortHealth>(loop_, commons_.servers, port, offer.backend, probe);
     offer.health->could_yield = [this] { return could_yield(); };
+    offer.health->neighbours = [this] { return backend_uses(); };
     offer.health->on_change = [this] {
       review_ailment();
       on_health();
     };
   }
   review_ailment();
+}
+
+std::vector<const BackendUse*> Sessions::backend_uses() const {
+  std::vector<const BackendUse*> uses;
+  for (const auto& [port, offer] : offers_) {
+    if (offer.health) uses.push_back(&offer.health->use());
+  }
+  return uses;
 }
 
 bool Sessions::is_health_known() const {
@@ -150,8 +161,20 @@ bool Sessions::backed_up(std::uint16_t port) const {
   return offers_.contains(port) && offers_.at(port).backend->backed_up();
 }
 
+// A visit to a port that is not offered counts against another.
+BandwidthCap::Part* Sessions::cap_of(std::uint16_t port) const {
+  if (caps_.empty()) return nullptr;
+  const auto own = caps_.find(port);
+  return (own != caps_.end() ? own : caps_.begin())->second.get();
+}
+
+bool Sessions::is_at_cap(std::uint16_t port) const {
+  BandwidthCap::Part* cap = cap_of(port);
+  return cap != nullptr && !cap->has_room();
+}
+
 bool Sessions::has_room(std::uint16_t port) const {
-  if (is_at_cap()) return false;
+  if (is_at_cap(port)) return false;
   // With no port that keeps up, the points may as well turn visitors away themselves.
   const auto stalled = [](const auto& offer) { return offer.second.backend->backed_up(); };
   if (const auto offer = offers_.find(port); offer != offers_.end()) {
@@ -165,7 +188,7 @@ bool Sessions::has_room(std::uint16_t port) const {
 
 bool Sessions::can_promise(std::uint16_t port) const {
   // A promised stream may send a whole window before it can be asked to hold back.
-  if (budget_.is_short() || is_at_cap()) return false;
+  if (budget_.is_short() || is_at_cap(port)) return false;
   const Offer& offer = offers_.at(port);
   return offer.backend->is_ready() &&
          (offer.room ? offer.room->can_reserve() : room_.can_reserve());
@@ -187,7 +210,7 @@ void Sessions::expect(const Promise& promise) {
   const wire::SessionId& id = promise.greeting.ticket.id;
   promises_.put(id, promise, session::kPastResuming);
   if (promise.greeting.verdict == wire::Greeted::kPortOpen) reserve(id, promise.port);
-  if (cap_) cap_->admit();
+  if (BandwidthCap::Part* cap = cap_of(promise.port)) cap->admit();
 }
 
 void Sessions::note_greeting(const wire::SessionId& id, const Digest& transcript) {
@@ -217,9 +240,12 @@ HostTunnel* Sessions::begin(const Promise& promise) {
   Entry& session = sessions_[greeting.ticket.id];
   ++commons_.count;
   session.client = client;
-  if (cap_) session.turns = cap_->make_turns();
   session.alias = commons_.servers.commons->claim_alias(random_);
   session.tunnel = std::make_unique<HostTunnel>(loop_, budget_, greeting);
+  if (BandwidthCap::Part* cap = cap_of(port)) {
+    session.turns = cap->make_turns();
+    session.tunnel->ration_acks(BandwidthCap::ration_acks(session.turns));
+  }
   if (!is_steady()) session.tunnel->act_as_legacy();
   session.tunnel->prover.greetings = greetings;
   session.tunnel->prover.keys_for = std::ref(keys_for);
@@ -277,7 +303,7 @@ void Sessions::open(Entry& session, wire::StreamId stream, std::uint16_t port) {
   if (!awaited) release_promise(session);
   const bool is_first = session.tunnel->streams() <= 1;
   // A session that was idle would add a turn to each round, as a new one does.
-  if (awaited && is_first && is_at_cap()) return session.tunnel->refuse(stream, true);
+  if (awaited && is_first && is_at_cap(port)) return session.tunnel->refuse(stream, true);
   OpenFiles::Lease file = take_room(offer->second, awaited, is_first);
   if (!file) return session.tunnel->refuse(stream, true);
 
@@ -297,7 +323,7 @@ void Sessions::open(Entry& session, wire::StreamId stream, std::uint16_t port) {
                        watch = std::weak_ptr(offer->second.health)](std::unique_ptr<Pipe> pipe) {
     if (const auto health = watch.lock()) pipe = health->follow(std::move(pipe), header.size());
     pipe = guard(std::move(pipe));
-    if (commons_.cap) pipe = commons_.cap->meter(std::move(pipe), session.turns);
+    if (session.turns) pipe = commons_.cap->meter(std::move(pipe), session.turns);
     session.dials.erase(stream);
     session.tunnel->attach(stream, std::move(pipe), bytes_of(header));
   };

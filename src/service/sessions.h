@@ -52,9 +52,7 @@ class Sessions {
         commons_(commons),
         budget_(&commons.budget),
         room_(commons.room),
-        promises_(loop, kMostPromises) {
-    if (commons.cap) cap_ = std::make_unique<BandwidthCap::Part>(*commons.cap);
-  }
+        promises_(loop, kMostPromises) {}
   ~Sessions();
 
   // Open streams stay as they are. Health checks ask for the site of that `address`.
@@ -161,7 +159,10 @@ class Sessions {
     bool closing = false;
   };
 
-  bool is_at_cap() const { return cap_ && !cap_->has_room(); }
+  // Null without a cap, or a port.
+  BandwidthCap::Part* cap_of(std::uint16_t port) const;
+  bool is_at_cap(std::uint16_t port) const;
+  std::vector<const BackendUse*> backend_uses() const;
   void review_ailment();
   HostTunnel* begin(const Promise& promise);
   void reserve(const wire::SessionId& reservation, std::uint16_t port);
@@ -182,7 +183,8 @@ class Sessions {
   SessionCommons& commons_;
   SessionBudget budget_;
   StreamRoom::Part room_;
-  std::unique_ptr<BandwidthCap::Part> cap_;
+  // By port. Sessions may outlast a port's offer, so these do too.
+  std::map<std::uint16_t, std::unique_ptr<BandwidthCap::Part>> caps_;
   std::map<std::uint16_t, Offer> offers_;
   std::optional<std::string> ailment_;
   Readers clients_;

@@ -408,7 +408,11 @@ bool Line::send_ack(Leg& leg) {
   const Time now = scheduler_.now();
   // Hundreds would pile up on a full line, ahead of the next request.
   const bool behind = leg.ends_in_ack && leg.carrier->queued_since() < now - kHeldAckPoll;
-  if (behind || ack_can_wait(leg, now)) {
+  const auto is_rationed = [&] {
+    return may_acknowledge && leg.unanswered < kRecordsForHeldAck &&
+           !may_acknowledge(now - leg.unanswered_since);
+  };
+  if (behind || ack_can_wait(leg, now) || is_rationed()) {
     delay_.start(kHeldAckPoll, [this] { owner_.wake(); });
     return false;
   }

@@ -40,6 +40,10 @@ class Line {
 
   Line(Scheduler& scheduler, SessionBudget& budget, Owner& owner, Duration round_trip);
 
+  // If set, it is asked before an acknowledgement of a few records leaves in a cell of its own, and
+  // is told how long that has waited.
+  std::function<bool(Duration)> may_acknowledge;
+
   // The circuit of the first handshake. A host drops it if the client has moved on, or if there is
   // a circuit already, as when a hello repeats a claim.
   void start(std::unique_ptr<Carrier> carrier, CipherPair ciphers);

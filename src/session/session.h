@@ -75,6 +75,7 @@ class Session final : private Line::Owner, private Stream::Owner {
   bool is_awaited(wire::StreamId id) const;
   bool is_wanted(wire::StreamId id) { return find(id) != nullptr; }
   void dismiss();
+  void ration_acks(std::function<bool(Duration)> may) { line_.may_acknowledge = std::move(may); }
   void show_way_back(const wire::frame::WayBack& way) { line_.send(way); }
   [[nodiscard]] bool may_resume();
 

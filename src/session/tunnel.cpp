@@ -150,6 +150,10 @@ bool HostTunnel::is_wanted(wire::StreamId stream) { return session_->is_wanted(s
 void HostTunnel::dismiss() { session_->dismiss(); }
 void HostTunnel::show_way_back(const wire::frame::WayBack& way) { session_->show_way_back(way); }
 
+void HostTunnel::ration_acks(std::function<bool(Duration)> may) {
+  session_->ration_acks(std::move(may));
+}
+
 bool HostTunnel::admits(const HostHandshake& handshake) {
   return handshake.proves(ticket()) && session_->may_resume();
 }

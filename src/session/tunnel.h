@@ -167,6 +167,8 @@ class HostTunnel final : public Tunnel {
   // Asks the client to leave. It still serves a request that crosses this, which the client cannot
   // send again. A hostile client can stay, so its owner must bound that.
   void dismiss();
+  // See Line::may_acknowledge.
+  void ration_acks(std::function<bool(Duration)> may);
   void show_way_back(const wire::frame::WayBack& way);
   // Whether that hello may resume this session; if not, refuse it with kUnknownSession.
   [[nodiscard]] bool admits(const HostHandshake& handshake);

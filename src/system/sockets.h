@@ -14,6 +14,9 @@ class HeldPort : public Listener::Port {
   virtual void stop_listening() = 0;
   // Throws Error.
   virtual void listen_again() = 0;
+  // Meanwhile callers wait in its backlog. To stop and listen again ends a pause too.
+  virtual void pause() = 0;
+  virtual void resume() = 0;
   virtual int descriptor() const = 0;
 };
 

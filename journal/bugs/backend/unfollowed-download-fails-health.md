@@ -4,8 +4,15 @@
 
 **How it showed.** A server with one worker listened on two hosted ports, of which one had `health`. A steady download from the other made the host unwell in 6 s, and its standby took over. So did a download that was running when a `reload` added `health`.
 
-**Cause, as read.** `HealthProbe::judge_silence` looks only at the use of its own address, and `PortHealth::follow` follows no connection that is made while its address has no probe.
+**Cause.** `HealthProbe::judge_silence` looks only at the use of its own address, and `PortHealth::follow` follows no connection that is made while its address has no probe.
 
-**Open.** No attempt has been made yet.
+**Fix.** Every connection is followed. One that is made while its address has no probe is not parsed, and counts as HTTP/2 does.
 
-**Test.** `test_open_health.py::test_a_download_from_a_second_port_fails_no_health_check` and `test_open_health.py::test_a_download_fails_no_health_check_that_a_reload_adds` are expected to fail.
+A late probe also looks at its service's other ports. The host cannot tell whether they lead to the same program, so to count all their traffic would let any SSH session hide a hung site.
+A connection there explains the silence only if it began between the last answered probe and the first unanswered one, and only until that backend speaks on a later one, which shows that it has a worker to spare.
+
+**Cost.** A hang is hidden if a connection to another port began in those 2 s, for as long as it lasts and no other is served there. Each connection to a backend has one more small object.
+
+**What is left.** A second port that belongs to another service is not looked at, or a large host would never find a hang. A server that prefers the second port can still be failed by one download after another.
+
+**Test.** `Neighbour.*`, and in `test_hidden_workers.py` `test_a_download_from_a_second_port_fails_no_health_check`, `test_a_download_fails_no_health_check_that_a_reload_adds` and `test_a_hang_is_found_beside_another_ports_busy_server`.

@@ -11,8 +11,9 @@ completed more handshakes for the caller than it then had room for.
 **Fix.** Visitors wait in order in `run`, which dials one at a time, and only when the backlog has room. One who
 is reset before its end leaves the queue.
 
-**Cost.** One more question to the kernel for each visit. The host does not see this queue, so a slow server serves late and is not
-called `busy`. Past the limit of open files, visitors are reset.
+At first that queue had no bound but the files. The host did not see it, so a slow server was never `busy`, and visitors past the limit of open files were reset.
+Now `run` accepts nobody while 16 wait, or while it lacks files. The backlog outside is half the size of the server's, and at least 64, so the host meets a full one, as it would with no `run`.
 
-**Test.** `test_run.py::test_a_burst_waits_for_room_in_a_published_servers_backlog`.
-For what is left, `test_open_health.py::test_a_published_server_that_is_far_behind_is_busy` is expected to fail.
+**Cost.** One more question to the kernel for each visit. A confirmed visitor who is still with the host is reset if the server takes nobody for a minute, as at any backend.
+
+**Test.** `test_run.py::test_a_burst_waits_for_room_in_a_published_servers_backlog` and `test_hidden_workers.py::test_a_published_server_that_is_far_behind_is_busy`.

@@ -12,7 +12,8 @@ for it without a limit, even when its status no longer depended on it.
 published port keep their own limit.
 
 **Cost.** What a failed program sent is cut off if a service takes over 60 s more to read it, even a steady one.
-After a program that succeeded, `run` still waits without a limit, since its status rests on the receipt.
 
-**Test.** `test_run_waiting.py::test_run_ends_if_its_program_fails_and_a_backend_never_reads`.
-For what is left, `test_open_run_hangs.py::test_run_ends_if_its_program_succeeds_and_a_backend_never_reads` is expected to fail.
+**After a program that succeeded,** `run` at first still waited without a limit, since its status rests on the receipt. It now exits 121 an hour after the client has taken the last byte, which loses nothing: the stream's reset waits behind its bytes.
+While some are still in `run`'s own sockets it goes on waiting, as any writer does for a reader that has paused. A first version counted the hour from the program's end, and so gave 121 for a late reader that was just about to finish.
+
+**Test.** `test_run_waiting.py::test_run_ends_if_its_program_fails_and_a_backend_never_reads` and `test_run_hangs.py::test_run_ends_if_a_backend_never_reads_unless_that_would_lose_bytes`.

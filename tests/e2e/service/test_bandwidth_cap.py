@@ -1,13 +1,15 @@
 """--bandwidth, in each way of hosting. A slow machine can only make these transfers longer."""
 
 import os
+import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from threading import Thread
 
 import pytest
-from harness import SocksError, eventually, read_exactly, run
+from guard.test_without_pins import bytes_sent
+from harness import SocksError, eventually, read_all, read_exactly, run
 from harness.apps import python_check
 from harness.drops import start
 from harness.replicas import serving
@@ -110,3 +112,40 @@ def test_many_services_admit_no_more_transfers_than_the_cap_carries(lab, network
 def test_a_cap_that_leaves_no_room_for_refusals_is_refused(lab, network):
     flags = ["--network", network.file, "--state", lab.folder("host"), "--empty"]
     assert "at least 50kB/s" in run("serve", *flags, "--bandwidth=49kB/s", status=2).stderr
+
+
+def test_visitors_short_messages_make_no_host_pass_its_cap(lab, network):
+    source = "127.204.{}.{}".format(*divmod(lab.port(), 256))
+    host = lab.host(network, {80: lab.backend(read_all)}, "--bandwidth=50kB/s", "--source", source)
+    client = lab.client(network)
+    talkers = [lab.enter_context(client.connect(host.address, user=str(n))) for n in range(10)]
+    before, began = sum(bytes_sent(source).values()), time.monotonic()
+    for _ in range(160):
+        for stream in talkers:
+            stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            stream.sendall(bytes(40))
+        time.sleep(0.05)
+    rate = (sum(bytes_sent(source).values()) - before) / (time.monotonic() - began)
+    host.kill()
+    assert rate < 75_000
+
+
+def test_slow_transfers_do_not_keep_their_services_other_ports_busy(lab, network):
+    def endless(stream):
+        while True:
+            stream.sendall(bytes(1 << 16))
+
+    ports = {80: lab.backend(endless), 81: lab.site({"/": b"hello"})}
+    host, client = lab.host(network, ports, "--bandwidth=200kB/s"), lab.client(network)
+
+    def is_served(port, user):
+        try:
+            return lab.enter_context(client.connect(host.address, port, user))
+        except SocksError:
+            return False
+
+    with ThreadPoolExecutor(24) as pool:
+        list(pool.map(lambda number: is_served(80, f"reader{number}"), range(24)))
+        visits = list(pool.map(lambda number: is_served(81, f"newcomer{number}"), range(6)))
+    host.kill()
+    assert all(visits)

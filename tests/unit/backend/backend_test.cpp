@@ -9,7 +9,7 @@
 #include <list>
 
 #include "backend/alias.h"
-#include "backend/deaf_listener.h"
+#include "runtime/deaf_listener.h"
 #include "support/temp_folder.h"
 #include "system/system_loop.h"
 

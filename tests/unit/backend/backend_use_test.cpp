@@ -98,6 +98,51 @@ TEST_F(BackendUseTest, SoDoesADownloadThatItsVisitorHasNoRoomFor) {
   EXPECT_TRUE(is_open);
 }
 
+TEST_F(BackendUseTest, AnUploadThatCameAfterAStuckRequestExplainsNothing) {
+  const auto second = BackendUse::follow(use, std::make_unique<FarEnd>(*this), 0);
+  behind.seen = true;
+  await_backend();
+  second->when_readable([] {});
+  answer_a_probe();
+  EXPECT_FALSE(explains_silence(1s));
+  second->write(bytes_of(kHalfAnUpload));
+  EXPECT_TRUE(explains_silence(250ms));
+  second->write(bytes_of("23456789"));
+  explains_silence(250ms);
+  send(kHalfAnUpload);
+  EXPECT_FALSE(explains_silence(250ms));
+}
+
+// `use` is of another port of the probed backend's service.
+struct Neighbour : BackendUseTest {
+  bool explains_probe_of(Time probed) {
+    scheduler.advance(3s);
+    checked.survey_neighbour(*use, probed);
+    return checked.record().occupied.load() == scheduler.now();
+  }
+  BackendUse checked{scheduler, std::make_shared<BackendRecord>()};
+};
+
+TEST_F(Neighbour, ExplainsSilenceIfItCameJustBefore) {
+  await_backend();
+  checked.note_answer(scheduler.now());
+  EXPECT_TRUE(explains_probe_of(scheduler.now() + 1s));
+}
+
+TEST_F(Neighbour, ExplainsNothingOnceAProbeWasAnsweredBesideIt) {
+  checked.note_answer(scheduler.now() + 1s);
+  EXPECT_FALSE(explains_probe_of(scheduler.now() + 2s));
+}
+
+TEST_F(Neighbour, ExplainsNothingOnceItsBackendHasServedALaterCaller) {
+  const Time probed = scheduler.now() + 1s;
+  EXPECT_TRUE(explains_probe_of(probed));
+  const auto first =
+      std::exchange(pipe, BackendUse::follow(use, std::make_unique<FarEnd>(*this), std::nullopt));
+  receive("hello");
+  EXPECT_FALSE(explains_probe_of(probed));
+}
+
 // A known issue: the promise is expected to fail. A backend with one worker looks just the same.
 TEST_F(BackendUseTest, ATransferThatStandsStillCanHideAHang) {
   await_backend();

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "../session/world.h"
+#include "wire/cell.h"
 
 namespace lh {
 namespace {
@@ -36,6 +37,46 @@ TEST_F(CappedSession, GetsTheRateEachWay) {
   EXPECT_NEAR(talk.visitor.received, 20 * kRate, 0.5 * kRate);
   EXPECT_NEAR(talk.backend.received, 20 * kRate, 0.5 * kRate);
   EXPECT_TRUE(cap.has_room());
+}
+
+// Each visitor sends 20 messages a second, over a path of 350 ms there and back.
+struct CappedChats : testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(Visitors, CappedChats, testing::Values(1, 30, 100));
+
+TEST_P(CappedChats, KeepToTheCapAndPassForNoBrokenPath) {
+  constexpr std::uint64_t kLeast = 50'000;
+  LoopCommons commons;
+  sim::World world({.one_way = 175ms});
+  BandwidthCap cap{world.clock, kLeast, commons, [] { return 0; }};
+  BandwidthCap::Part part{cap};
+  std::size_t acks = 0;
+  const auto counted = [&](const std::function<bool(Duration)>& may, Duration waited) {
+    return may(waited) && ++acks > 0;
+  };
+  // All but one are stand-ins, that ask as a line does.
+  std::vector<std::pair<std::function<bool(Duration)>, Time>> others;
+  while (std::ssize(others) + 1 < GetParam())
+    others.emplace_back(BandwidthCap::ration_acks(part.make_turns()), world.clock.now());
+  world.host->ration_acks(std::bind_front(counted, BandwidthCap::ration_acks(part.make_turns())));
+  sim::Talk& talk = world.open(true);
+  const auto chat = [&](int seconds) {
+    acks = 0;
+    for (int step = 0; step < 20 * seconds; ++step) {
+      talk.visitor.write(40);
+      world.clock.advance(50ms);
+      for (auto& [may, since] : others) {
+        if (step % 2 == 0 && counted(may, world.clock.now() - since)) since = world.clock.now();
+      }
+    }
+    return acks * kCellSize / seconds;
+  };
+  chat(30);
+  EXPECT_LT(chat(30), 1.1 * kLeast);
+  EXPECT_TRUE(world.asks.empty());
+  world.clock.advance(5s);
+  EXPECT_EQ(talk.backend.received, talk.visitor.written);
+  EXPECT_TRUE(cap.has_room());
+  world.host.reset();
 }
 
 TEST_F(CappedSession, ItsStreamsTakeTurns) {

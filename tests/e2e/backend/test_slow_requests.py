@@ -1,11 +1,11 @@
-"""An open bug: a request whose body comes late passes for a backend's progress."""
+"""A request whose body comes late does not pass for a backend's progress."""
 
 import itertools
 import threading
 import time
 from contextlib import suppress
 
-from harness import known_issue, promised, read_exactly
+from harness import read_exactly
 from harness.replicas import service_of
 
 ANSWER = b"HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n"
@@ -15,7 +15,6 @@ def read_head(lines):
     return list(itertools.takewhile(bytes.strip, lines))
 
 
-@known_issue
 def test_a_health_check_finds_a_deadlock_while_visitors_post_forms(lab, network, client):
     unlocked = threading.Event()
     unlocked.set()
@@ -44,5 +43,4 @@ def test_a_health_check_finds_a_deadlock_while_visitors_post_forms(lab, network,
         time.sleep(0.7)
     ailment = service_of(host).get("unwell")
     host.kill()
-    with promised():
-        assert ailment
+    assert ailment
