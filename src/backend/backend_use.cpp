@@ -117,10 +117,11 @@ class BackendUse::Connection final : public Pipe {
   }
 
   // Whether it took a worker between those times, and may still have it.
-  bool may_hold_worker_from(Time first, Time last) const {
+  bool may_hold_worker_from(Time first, Time last, bool even_if_quiet) const {
     const auto is_between = [&](Time time) { return first < time && time <= last; };
     if (!pipe_ || backend_ended_) return false;
-    return is_between(made_) || (is_between(asked_) && !on_readable_);
+    const bool held_up = !on_readable_;
+    return is_between(made_) ? held_up || even_if_quiet : held_up && is_between(asked_);
   }
 
   // With `has_workers`, the program is known to read new requests without one being freed.
@@ -253,12 +254,12 @@ void BackendUse::survey() {
   }
 }
 
-void BackendUse::survey_neighbour(const BackendUse& other, Time probed) {
+void BackendUse::survey_neighbour(const BackendUse& other, Time probed, bool probe_is_unread) {
   const Time last = probed + kDispatch;
   // It has had a worker for a later caller, so those are not what the probe waits for.
   if (&other == this || other.newest_served_ > last) return;
   const auto may_hold = [&](const Connection* it) {
-    return it->may_hold_worker_from(cleared_, last);
+    return it->may_hold_worker_from(cleared_, last, probe_is_unread);
   };
   if (std::ranges::any_of(other.connections_, may_hold)) record_->occupied = scheduler_.now();
 }

@@ -64,7 +64,9 @@ void HealthProbe::judge_silence() {
   BackendUse& use = use_();
   if (unanswered_ >= kLate) {
     use.survey();
-    for (const BackendUse* other : neighbours()) use.survey_neighbour(*other, unanswered_since_);
+    const bool is_unread = !response_ || socket_->left_unread().bytes > 0;
+    for (const BackendUse* other : neighbours())
+      use.survey_neighbour(*other, unanswered_since_, is_unread);
   }
   const BackendRecord& record = use.record();
   if (record.occupied.load() > explained_ ||

@@ -10,8 +10,9 @@
 
 A late probe also looks at its service's other ports. The host cannot tell whether they lead to the same program, so to count all their traffic would let any SSH session hide a hung site.
 A connection there explains the silence only if it began between the last answered probe and the first unanswered one, and only until that backend speaks on a later one, which shows that it has a worker to spare.
+A first version stopped there, and one idle connection to another server then hid a deadlock in an older test. So unless it is a download that waits for its visitor, the probe must also be unread.
 
-**Cost.** A hang is hidden if a connection to another port began in those 2 s, for as long as it lasts and no other is served there. Each connection to a backend has one more small object.
+**Cost.** A frozen server is hidden if a connection to another port began in those 2 s, for as long as it lasts and no other is served there. Each connection to a backend has one more small object.
 
 **What is left.** A second port that belongs to another service is not looked at, or a large host would never find a hang. A server that prefers the second port can still be failed by one download after another.
 

@@ -115,9 +115,9 @@ TEST_F(BackendUseTest, AnUploadThatCameAfterAStuckRequestExplainsNothing) {
 
 // `use` is of another port of the probed backend's service.
 struct Neighbour : BackendUseTest {
-  bool explains_probe_of(Time probed) {
+  bool explains_probe_of(Time probed, bool is_unread = true) {
     scheduler.advance(3s);
-    checked.survey_neighbour(*use, probed);
+    checked.survey_neighbour(*use, probed, is_unread);
     return checked.record().occupied.load() == scheduler.now();
   }
   BackendUse checked{scheduler, std::make_shared<BackendRecord>()};
@@ -127,6 +127,13 @@ TEST_F(Neighbour, ExplainsSilenceIfItCameJustBefore) {
   await_backend();
   checked.note_answer(scheduler.now());
   EXPECT_TRUE(explains_probe_of(scheduler.now() + 1s));
+}
+
+TEST_F(Neighbour, OnlyADownloadExplainsAProbeThatWasRead) {
+  const Time probed = scheduler.now() + 1s;
+  EXPECT_TRUE(explains_probe_of(probed, false));
+  await_backend();
+  EXPECT_FALSE(explains_probe_of(probed, false));
 }
 
 TEST_F(Neighbour, ExplainsNothingOnceAProbeWasAnsweredBesideIt) {
