@@ -34,8 +34,8 @@ class BackendUse {
   // Brings the record up to date. This asks the kernel, so it is only for a probe that is late.
   void survey();
   // Another port may lead to the same program. Marks this backend as occupied if a connection there
-  // may have taken its last worker, just before a probe that was sent then and is unanswered. If that
-  // has been read, only a download counts.
+  // may have taken its last worker, just before a probe that was sent then and is unanswered. If
+  // that has been read, only a download counts.
   void survey_neighbour(const BackendUse& other, Time probed, bool probe_is_unread);
   const BackendRecord& record() const { return *record_; }
 
