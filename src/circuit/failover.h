@@ -105,7 +105,7 @@ class Failover {
   std::map<PinHop, Suspect> suspects_;
   // A vanguard's, which is sampled if the guard's echo is prompt.
   std::weak_ptr<Trunk> next_sample_;
-  StartWatch start_{context_.loop, context_.random, context_.links};
+  StartWatch start_{context_.loop, context_.random, context_.links, load_};
   std::unique_ptr<PinTrial> start_trial_;
   Lifetime lifetime_;
 };

@@ -62,7 +62,7 @@ void StartWatch::look() {
     end_round();
     round_ = {.guard = guard->id, .began = now};
   }
-  round_.backlog = std::max(round_.backlog, others_backlog());
+  round_.backlog = std::max(round_.backlog, load_.backlog_beside(round_.guard));
   const Duration lateness = round_.lateness + overdue();
   const Duration line = std::min(distance(), nearest_other().value_or(distance()));
   const bool is_late =
@@ -77,7 +77,7 @@ void StartWatch::look() {
 void StartWatch::ping(const RelayInfo& guard) {
   if (round_.asked) return;
   round_.asked = scheduler_.now();
-  round_.backlog = others_backlog();
+  round_.backlog = load_.backlog_beside(round_.guard);
   ++round_.pings;
   links_.probe(peer_of(guard), lifetime_.guard([this](bool /*alive*/) {
     round_.lateness += overdue();
@@ -116,14 +116,6 @@ std::optional<Duration> StartWatch::nearest_other() const {
       nearest = std::min(by_tcp(other), nearest.value_or(Duration::max()));
   }
   return nearest;
-}
-
-Duration StartWatch::others_backlog() const {
-  Duration sum{};
-  for (const Links::Load& load : links_.loads()) {
-    if (load.peer != round_.guard) sum += load.backlog;
-  }
-  return sum;
 }
 
 }  // namespace lh

@@ -1,7 +1,6 @@
 #pragma once
 
-#include "guard/pin_choice.h"
-#include "link/links.h"
+#include "guard/pin_load.h"
 
 namespace lh {
 
@@ -19,8 +18,8 @@ class StartWatch {
     Duration lateness{};
   };
 
-  StartWatch(Scheduler& scheduler, Random& random, Links& links)
-      : scheduler_(scheduler), random_(random), links_(links), timer_(scheduler) {}
+  StartWatch(Scheduler& scheduler, Random& random, Links& links, const PinLoad& load)
+      : scheduler_(scheduler), random_(random), links_(links), load_(load), timer_(scheduler) {}
 
   // `guard` gives the one in use, or null once no stem is wanted.
   void note_stem_begun(std::function<const RelayInfo*()> guard);
@@ -52,11 +51,11 @@ class StartWatch {
   Duration distance() const;
   // The least round trip that TCP shows on another link.
   std::optional<Duration> nearest_other() const;
-  Duration others_backlog() const;
 
   Scheduler& scheduler_;
   Random& random_;
   Links& links_;
+  const PinLoad& load_;
   std::function<const RelayInfo*()> guard_;
   NodeId stems_guard_;
   Time began_;

@@ -21,6 +21,8 @@ constexpr Duration kLostPacket = 1s;
 constexpr Duration kRedialGap = 250ms;
 // A packet that a full queue drops twice arrives about this many times that queue late.
 constexpr int kQueuesInBackOff = 8;
+// Beside a full thin line, before a standby is dialled.
+constexpr int kFreshDials = 2;
 // One or two may only have met a gap between stalls.
 constexpr int kAnswersAfterStall = 3;
 
@@ -176,7 +178,8 @@ void GuardWatch::probe(const NodeId& guard) {
       asked + (round_trip ? patience(due_round_trip(*relay, *round_trip)) : kDialPatience));
   links_.probe(peer_of(*relay), lifetime_.guard([=, this, &entry](bool alive) {
     // A stall can outlast the link, so the guard is judged by the next dial.
-    if (!alive && load_.forget_queue(guard) && !has_failed(guard)) {
+    const bool was_crowded_out = round_trip && !entry.is_overdue() && load_.fills_thin_line(guard);
+    if (!alive && (load_.forget_queue(guard) || was_crowded_out) && !has_failed(guard)) {
       if (round_trip) return probe(guard);
       return entry.timer.start(kRedialGap, [this, guard] { probe(guard); });
     }
@@ -239,9 +242,24 @@ void GuardWatch::await_answer(const NodeId& guard, Colour colour, Time due) {
         scheduler_.now() < due + kQueuesInBackOff * queue) {
       return await_answer(guard, colour, due);
     }
+    if (next != nullptr && !links_.round_trip(next->id) && load_.fills_thin_line(guard) &&
+        probes_.at(guard).fresh_dials++ < kFreshDials) {
+      return dial_afresh(guard, colour, due);
+    }
     probes_.at(guard).stage = Stage::kOverdue;
     try_standby(colour);
   });
+}
+
+// Such a line drops a quiet link's packets again and again, and TCP backs off for longer than any
+// queue that it shows. A new connection has no losses behind it, and shows the address to nobody.
+void GuardWatch::dial_afresh(const NodeId& guard, Colour colour, Time due) {
+  const RelayInfo* relay = choice_.find(guard);
+  if (relay == nullptr) return await_answer(guard, colour, due);
+  probes_.at(guard).timer.start(kDialPatience, [=, this] { await_answer(guard, colour, due); });
+  links_.probe_afresh(peer_of(*relay), lifetime_.guard([this, guard](bool alive) {
+    if (alive) load_.note_queue(guard);
+  }));
 }
 
 const RelayInfo* GuardWatch::untried_standby(Colour colour) const {

@@ -72,6 +72,7 @@ class GuardWatch {
     Duration pause{};
     // Once a standby has outrun it: how many more it must give promptly, in a row.
     int answers_owed = 0;
+    int fresh_dials = 0;
     Timer timer;
   };
   using Stage = Probe::Stage;
@@ -93,6 +94,7 @@ class GuardWatch {
   bool is_prompt(Duration round_trip, Duration quickest) const;
   void pause(const NodeId& guard, Colour colour);
   void await_answer(const NodeId& guard, Colour colour, Time due);
+  void dial_afresh(const NodeId& guard, Colour colour, Time due);
   const RelayInfo* untried_standby(Colour colour) const;
   void try_standby(Colour colour);
   void outrun(Colour colour, Duration round_trip);

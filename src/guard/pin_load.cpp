@@ -11,6 +11,8 @@ namespace {
 // Less than the second fills no line that a host can work on.
 constexpr double kLight = 50;
 constexpr double kIdle = 20;
+// On a quicker line even a short queue holds enough packets for all links.
+constexpr double kThinLine = 150;
 constexpr double kPartsOfWeight = 4;
 // For what a guard has carried, and for its room.
 constexpr Duration kRateMemory = 60s;
@@ -133,6 +135,21 @@ Duration PinLoad::longest_queue(const NodeId& except) const {
       longest = std::max(longest, kStall);
   }
   return longest;
+}
+
+bool PinLoad::fills_thin_line(const NodeId& except) const {
+  return std::ranges::any_of(links_.loads(), [&](const Links::Load& load) {
+    const bool has_begun = load.queue >= kLeastQueue && load.backlog > kBacklogOfTransfer / 2;
+    return load.peer != except && (may_fill_line(load) || has_begun) && load.peak < kThinLine;
+  });
+}
+
+Duration PinLoad::backlog_beside(const NodeId& guard) const {
+  Duration sum{};
+  for (const Links::Load& load : links_.loads()) {
+    if (load.peer != guard) sum += load.backlog;
+  }
+  return sum;
 }
 
 bool PinLoad::is_stall(const NodeId& guard, Duration round_trip) const {

@@ -42,6 +42,10 @@ class PinLoad {
   // The longest that TCP shows on a link whose load could have made it, or 0. It may be on this
   // node's line. Beside a guard, any link that carries more than its room counts as a stall.
   Duration longest_queue(const NodeId& except = {}) const;
+  // Whether a link beside that guard's has a transfer that runs at the rate of a thin line.
+  bool fills_thin_line(const NodeId& except) const;
+  // The queue that the other links' cells would have made on a slow line.
+  Duration backlog_beside(const NodeId& guard) const;
 
   // A load that fills a line loses packets, and TCP then waits for a multiple of the queue that it
   // last saw. The line may be clear long before that, so these remember such a queue.

@@ -205,6 +205,21 @@ TEST(DownGuards, AreNotDialledWithoutPauseWhileAnotherLinkHasAQueue) {
   EXPECT_LT(host.dials(1), 20);
 }
 
+// Such a line earns the guard two more dials, and no more.
+TEST(DownGuards, AreLeftBesideATransferThatFillsAThinLine) {
+  SmallNetwork network(1, "up_mbit = 0.4\ndown_mbit = 0.4\nqueue_ms = 200");
+  network.cast.members.front().process->freeze(true);
+  Member& guard = network.clients_guard(network.services[0]);
+  ASSERT_NE(&guard, &network.clients_guard(network.services[1]));
+  network.answer_size = 100'000'000;
+  network.hold_stream(network.services[1], 0);
+  network.run_for(10s);
+  network.answer_size = 100;
+  guard.process->freeze(true);
+  network.visit(24);
+  EXPECT_NE(&network.clients_guard(network.services[0]), &guard);
+}
+
 TEST(DownGuards, AHostDrawsOneMoreOnceAllOfAColourAreMarkedDown) {
   LoadedHost host(1);
   for (Member* guard : host.guards) guard->process->freeze(true);
@@ -383,7 +398,7 @@ TYPED_TEST(ANewNode, LeavesAGuardThatIsShortOfPackets) {
 TYPED_TEST(ANewNode, LeavesAGuardThatHardlyRuns) {
   for (std::uint64_t seed = 1; seed <= seeds(3); ++seed) {
     NewNode<TypeParam> node(seed, [](SmallNetwork& network, const Pins& pins) {
-      network.throttle(pins.guards[0].pins[0].id, 24h, 1500ms, 200us);
+      network.throttle(pins.guards[0].pins[0].id, 24h, 1900ms, 1ms);
     });
     EXPECT_TRUE(node.is_ready_after(10s)) << "seed " << seed;
   }
