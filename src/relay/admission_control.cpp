@@ -45,6 +45,12 @@ constexpr int kLongCalm = 6;
 // Any lottery stops clients' hedges, which can be all the relief that is needed. So one that nearly
 // all win goes on for this many calm samples, while the visits that had lost come back.
 constexpr int kLastingCalm = 50;
+// While the share is below this, clients use up their stems and hosts put off their upkeep. If all
+// made up for that at once, and hedged, a few relays would fill again, which the median does not
+// show. So that lottery goes on for about as long again, and each guard draws its own end.
+constexpr double kShareOfShortage = 0.5;
+constexpr Duration kBriefShortage = 20s;
+constexpr Duration kLongestShortage = 4min;
 
 // The lottery binds only those who obey it, so a price backs it, of about 6 ms of one core for a
 // pass. That rises, by this much for each sample, only while the lottery is at its limit and the
@@ -79,8 +85,9 @@ void AdmissionControl::alarm() {
 }
 
 Duration AdmissionControl::poll_gap() const {
+  const bool may_be_ending = calm_in_a_row_ >= kShortCalm && calm_in_a_row_ <= kLastingCalm;
   const bool quick = scheduler_.now() < quick_until_ ||
-                     (rationing_ ? calm_in_a_row_ >= kShortCalm : evidence_ == kEnoughEvidence);
+                     (rationing_ ? may_be_ending : evidence_ == kEnoughEvidence);
   return quick ? kPollGap : kSlowPollGap;
 }
 
@@ -169,6 +176,7 @@ void AdmissionControl::begin_rationing() {
   share_ = relapse ? 1 : std::max(std::pow(relief(), kFirstGain), kLeastFirstShare);
   effort_ = relapse ? effort_ : kFirstEffort;
   calm_in_a_row_ = 0;
+  shortage_ = {};
 }
 
 double AdmissionControl::effort_now() const {
@@ -182,6 +190,11 @@ void AdmissionControl::adjust() {
   const Time now = scheduler_.now();
   const double cut = relief();
   if (cut == 1 || share_ * cut > kLeastShare) above_least_at_ = now;
+  if (share_ < kShareOfShortage) {
+    shortage_ = std::min(shortage_ + poll_gap(), kLongestShortage);
+    if (shortage_ > kBriefShortage)
+      lingers_until_ = now + random_.between(shortage_ / 2, shortage_ * 3 / 2);
+  }
   if (cut < 1) {
     calm_in_a_row_ = 0;
     share_ = std::max(share_ * std::pow(cut, kGain * steps), kLeastShare);
@@ -191,7 +204,7 @@ void AdmissionControl::adjust() {
   }
   const double haste = 1 + std::max(++calm_in_a_row_ - kLongCalm, 0) / 3.0;
   share_ = std::min(share_ + kGrowth * steps * haste * std::sqrt(share_), 1.0);
-  if (share_ < 1 || calm_in_a_row_ < kLastingCalm) return;
+  if (share_ < 1 || calm_in_a_row_ < kLastingCalm || now < lingers_until_) return;
   if (evidence_ > 0 && now < confirmed_until_) return;
   rationing_ = false;
   ended_at_ = now;

@@ -57,6 +57,9 @@ class AdmissionControl {
   bool rationing_ = false;
   // Of visits, while there is no queue to drain.
   double share_ = 1;
+  // For how long this rationing has turned most away, and so its earliest end.
+  Duration shortage_{};
+  Time lingers_until_ = Time::min();
   // When the share that is stated, which a queue cuts further, was last above its least.
   Time above_least_at_{};
   // The price, or that at which the last rationing ended, and when.

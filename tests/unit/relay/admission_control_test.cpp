@@ -81,6 +81,19 @@ TEST_F(AdmissionControlTest, AfterwardsALotteryThatNearlyAllWinKeepsHedgesOffFor
   EXPECT_EQ(control_.terms().least_luck, 0);
 }
 
+TEST_F(AdmissionControlTest, AfterALongSurgeItDoesSoForMinutesButNotForGood) {
+  answer_ = [this] { return Sample{.queue = control_.terms().least_luck < 200 ? 150ms : 50ms}; };
+  priced_share(1h);
+  every_middle_says(0s);
+  clock_.advance(30s);
+  const std::uint64_t polls = polls_;
+  for (int seconds = 30; seconds < 2 * 60; ++seconds, clock_.advance(1s))
+    ASSERT_EQ(control_.terms().least_luck, 1) << seconds;
+  EXPECT_LT(polls_ - polls, 120U);
+  clock_.advance(4min + 30s);
+  EXPECT_EQ(control_.terms().least_luck, 0);
+}
+
 TEST_F(AdmissionControlTest, ThePriceRisesWhereTheLotteryDoesNotHelp) {
   every_middle_says(300ms);
   priced_share(1min);
