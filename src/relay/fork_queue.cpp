@@ -27,6 +27,10 @@ constexpr double kMostSurcharge = 100;
 constexpr double kStepsOfFetches = 20;
 constexpr std::size_t kFewSources = 8;
 
+// Of more new trunks from one source, the newest goes first. In their order each would wait until
+// its visit had nearly given up. Forks on a trunk have steps, and so must keep theirs.
+constexpr std::size_t kTrunksInOrder = 4;
+
 constexpr Duration kTick = 5ms;
 constexpr Duration kContentionLasts = 5s;
 
@@ -168,7 +172,8 @@ void ForkQueue::pass_next(Lane& lane) {
   if (!lane.turns.empty()) spare_ -= std::clamp(steps * lane.policy.surcharge, 0.0, kMostSurcharge);
 
   Backlog& backlog = lane.backlogs.at(source);
-  const auto fork = backlog.forks.begin();
+  const bool newest_first = &lane == &lanes_.back() && backlog.forks.size() > kTrunksInOrder;
+  const auto fork = newest_first ? std::prev(backlog.forks.end()) : backlog.forks.begin();
   // One that had got as far ahead as any may keeps taking turns though it asks no more. Else all
   // that it has left waiting would go before those that still ask.
   const Duration most = kMostRemembered * lane.policy.step;

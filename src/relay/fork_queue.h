@@ -34,7 +34,7 @@ class ForkQueue {
   ForkQueue(Scheduler& scheduler, std::function<Line()> line, std::function<void(Channel&)> refuse);
   ~ForkQueue();
 
-  // `next` holds `size` bytes. One source's forks of one kind go on in the order that they came.
+  // `next` holds `size` bytes. One source's forks on trunks go on in the order that they came.
   void enter(std::unique_ptr<Channel> channel, std::size_t size, Kind kind, Next next);
   // How long the oldest fork from that channel's source has waited.
   Duration wait(const Channel& channel) const;

@@ -162,8 +162,21 @@ TEST_F(ForkQueueTest, SoDoAFetchsTrunks) {
   EXPECT_EQ(passed_.size(), 7U);
 }
 
-TEST_F(ForkQueueTest, EachIsPassedOnInOrderOrRefused) {
+TEST_F(ForkQueueTest, OfASourcesManyNewTrunksTheNewestGoFirstAndTheRestAreRefused) {
   use_up_line();
+  ask(caller(), 40);
+  fill_line(ForkQueue::kLongestWait.back());
+  ASSERT_GT(numbers_.size(), 3U);
+  EXPECT_EQ(numbers_.front(), 39);
+  EXPECT_TRUE(std::ranges::is_sorted(numbers_, std::greater()));
+  EXPECT_EQ(numbers_.size() + refused_, 40U);
+  EXPECT_EQ(relay_.links.held_bytes(), 0U);
+}
+
+TEST_F(ForkQueueTest, EachForkOnATrunkIsPassedOnInOrderOrRefused) {
+  kind_ = Kind::kOnTrunk;
+  // This kind has a reserve of five.
+  for (int i = 0; i < 5; ++i) use_up_line();
   ask(caller(), 100);
   EXPECT_EQ(refused_, 100 - ForkQueue::kMostWaiting);
   fill_line(ForkQueue::kLongestWait.back());
