@@ -52,7 +52,7 @@ void VisitAdmission::review() {
     // Or it would use a stem, and then stall.
     if (begin_ && trunk->terms().effort > 0) {
       paying_ = trunk;
-      return trunk->purse().await(lifetime_, [this] {
+      return trunk->purse().await(lifetime_, Rank::kVisit, [this] {
         const auto paid = std::move(paying_);
         std::exchange(begin_, nullptr)();
       });

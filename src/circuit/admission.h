@@ -5,7 +5,7 @@
 namespace lh {
 
 // One visit's place in the lottery by which a full network turns visits away at their clients.
-// Unless the guard has lately said that there is one, the visit begins at once, and the guard is
+// Unless the guard's last word was that there is one, the visit begins at once, and the guard is
 // asked as its first step leaves. See docs/protocol/overload.md.
 class VisitAdmission {
  public:

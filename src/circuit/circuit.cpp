@@ -21,7 +21,12 @@ constexpr std::size_t kFewPayloads = 8;
 constexpr Duration kStale = 1s;
 
 constexpr int kMostRefusals = 5;
-// From a circuit's start. Its pauses grow with the guard's lag, and could come to 42 s.
+// Longer than a guard may hold a fork.
+constexpr Duration kForkLimit = 15s;
+// A resume or a point has no other way, and behind a slow guard would only lose its place.
+constexpr Duration kMoreForWhatExists = 10s;
+// After a vanguard's refusal, from a circuit's start. Its pauses grow with the guard's lag, and
+// could come to 42 s.
 constexpr Duration kLastRetry = 8s;
 constexpr Duration kPauseAfterRefusal = 100ms;
 constexpr Duration kGuardWatch = 250ms;
@@ -83,6 +88,12 @@ void Circuit::extend(const NodeId& relay, const DhPublic& key, wire::HopRole rol
   if (steps_.size() == 1 && channel_->peer()) start_step();
 }
 
+void Circuit::set_rank(Rank rank) {
+  if (turn_.rank() == Rank::kSharedTrunk) return;
+  turn_.set_rank(rank);
+  if (!trunks_.empty()) trunks_.back()->set_rank(rank);
+}
+
 void Circuit::keep_errand(const NodeId& relay, CipherPair ciphers) {
   if (context_.is_steady()) signals_.ask_point(path_.size());
   path_.push_back(relay);
@@ -95,6 +106,9 @@ wire::HopRequest Circuit::request_for(std::size_t position, wire::HopRole role) 
       context_.yields && std::holds_alternative<wire::ToIntroPoint>(request.role);
   if (context_.is_steady() && (introduces || std::holds_alternative<wire::Forward>(request.role)))
     request.extensions.set(wire::TellIfLate{});
+  // A later hop would learn this node's release from it.
+  if (context_.yields && position == 0 && context_.entrance == 0)
+    request.extensions.set(wire::WarnOfLottery{});
   return request;
 }
 
@@ -119,7 +133,7 @@ bool Circuit::await_passes() {
       trunks_, [](const auto& trunk) { return !trunk->purse().covers_fork(); });
   if (unpaid == trunks_.end()) return false;
   const bool priced = (*unpaid)->terms().effort > 0;
-  (*unpaid)->purse().await(lifetime_, [this, priced, since = context_.loop.now()] {
+  (*unpaid)->purse().await(lifetime_, turn_.rank(), [this, priced, since = context_.loop.now()] {
     // A hedge, or more upkeep, would only wait behind this one for the same solver.
     const Time now = context_.loop.now();
     if (priced && now - since > context_.pace.calm_patience(1))
@@ -129,8 +143,27 @@ bool Circuit::await_passes() {
   return true;
 }
 
+// Only what opens a channel to the guard takes a turn.
+bool Circuit::await_turn() {
+  if (has_turn_ || (trunks_.empty() && !layers_.empty()) || !context_.heeds_refusals) return false;
+  return !context_.pacer(path_[0]).try_pass(turn_, [this] {
+    has_turn_ = true;
+    ask();
+  });
+}
+
 void Circuit::start_step() {
   if (await_trunks()) return;
+  // A trunk has a limit of its own. Its guard may be holding the fork, so no hop takes the blame.
+  if (!trunks_.empty() && !steps_.front().is_trunk() && !fork_limit_.running()) {
+    const auto give_up = [this] {
+      layers_.clear();
+      close();
+    };
+    fork_limit_.start(kForkLimit, [this, give_up] {
+      turn_.rank() <= Rank::kPoint ? fork_limit_.start(kMoreForWhatExists, give_up) : give_up();
+    });
+  }
   const Step& step = steps_.front();
   const std::size_t position = path_.size() - steps_.size();
   auto request = std::make_unique<const wire::HopRequest>(request_for(position, step.role));
@@ -146,7 +179,8 @@ void Circuit::start_step() {
 }
 
 void Circuit::ask() {
-  if (await_trunks() || await_passes()) return;
+  if (await_trunks() || await_passes() || await_turn()) return;
+  has_turn_ = false;
   awaiting_reply_ = true;
   const wire::Create& create = steps_.front().handshake->create;
   if (trunks_.empty() && !layers_.empty()) {
@@ -202,7 +236,10 @@ void Circuit::refused() {
   if (!steps_.front().own_choice()) return close();
   const std::size_t position = layers_.size();
   if (position < trunks_.size()) trunks_[position]->note_refusal();
-  if (refusal_is_shared(position)) {
+  if (position == 0) context_.pacer(path_[0]).note_refusal();
+  // At a client only the guard has that say, or a later hop could stop one visit's hedges and look
+  // for that in another.
+  if (position == 0 || !context_.yields) {
     context_.strain.refused(path_[0], path_[std::min<std::size_t>(position, 1)],
                             context_.loop.now());
   }
@@ -210,23 +247,27 @@ void Circuit::refused() {
   if (position <= 1) channel_ = std::make_unique<Channel>(nullptr, 0, std::nullopt);
   if (++refusals_ > kMostRefusals || position > 1) {
     abandon();
+  } else if (position == 0 && context_.heeds_refusals) {
+    timer_.start(0s, [this] { ask_again(0); });
   } else {
     const Duration most =
         doubled(kPauseAfterRefusal, refusals_ - 1, 1s) + context_.pace.extra_pause();
     const Time now = context_.loop.now();
-    const Duration pause = context_.random.between(most / 2, most);
-    if (position == 0) context_.strain.put_off(path_[0], now, pause);
     // It does not close sooner, since its owner would start another with no pause.
     const Time deadline = std::max(started_at_ + kLastRetry, now);
-    // The refuser may have passed the fork on all the same. A hop beyond its neighbour would then
-    // know the handshake or the cookie again, and so whose circuit this is.
-    timer_.start_at(std::min(now + pause, deadline), [this, position, deadline] {
-      if (context_.loop.now() >= deadline) return close();
-      if (path_.size() - steps_.size() <= position + 1) return ask();
-      std::holds_alternative<wire::Await>(steps_.front().role) ? close() : start_step();
-    });
+    timer_.start_at(std::min(now + context_.random.between(most / 2, most), deadline),
+                    [this, position, deadline] {
+                      context_.loop.now() >= deadline ? close() : ask_again(position);
+                    });
   }
   on_refused(position);
+}
+
+// The refuser may have passed the fork on all the same. A hop beyond its neighbour would then know
+// the handshake or the cookie again, and so whose circuit this is.
+void Circuit::ask_again(std::size_t refuser) {
+  if (path_.size() - steps_.size() <= refuser + 1) return ask();
+  std::holds_alternative<wire::Await>(steps_.front().role) ? close() : start_step();
 }
 
 // A fork is slow, and echoes show whether its pins are why.
@@ -283,6 +324,7 @@ void Circuit::finish_step(Bytes reply) {
     measure_pins();
   }
   trunks_.clear();
+  fork_limit_.stop();
   // The time to open a link is no part of a round trip.
   if (link_was_open_ && layers_.empty()) context_.links.time_answer(path_[0], taken);
   if (link_was_open_ || !layers_.empty())
@@ -473,6 +515,7 @@ void Circuit::enlist(std::list<Circuit*>* list) {
 
 void Circuit::abandon() {
   channel_->abandon();
+  turn_.leave();
   // Between a refusal and the next try there may be no channel to end.
   if (refusals_ > 0) timer_.start(0s, [this] { close(); });
 }
@@ -490,6 +533,8 @@ void Circuit::close() {
   lifetime_.renew();
   enlist(nullptr);
   timer_.stop();
+  fork_limit_.stop();
+  turn_.leave();
   held_.clear();
   trunks_.clear();
   on_closed();

@@ -3,6 +3,7 @@
 #include <list>
 
 #include "base/random.h"
+#include "circuit/fork_pacer.h"
 #include "circuit/hedger.h"
 #include "circuit/hop_handshake.h"
 #include "circuit/late_signals.h"
@@ -37,6 +38,13 @@ struct CircuitContext {
   std::map<PinHop, VanguardRecord> vanguards;
   Hedger hedger{loop};
   Strain strain;
+  // By guard, so that one cannot show in another's traffic. Never erased, like `vanguards`.
+  std::map<NodeId, ForkPacer> pacers;
+  ForkPacer& pacer(const NodeId& guard) {
+    return pacers.try_emplace(guard, loop, random).first->second;
+  }
+  // See Origin::Options.
+  bool heeds_refusals = true;
   // Whether it gives way in a congestion. A host does not, since its joins are for visits that have
   // come most of the way.
   bool yields = false;
@@ -96,6 +104,8 @@ class Circuit final : Channel::Owner {
   void keep_errand(const NodeId& relay, CipherPair ciphers);
   // For the hop at that position. It asks for the late signal if that role has a use for one.
   wire::HopRequest request_for(std::size_t position, wire::HopRole role) const;
+  // For as long as it waits to leave, it and any trunk of its own have that rank.
+  void set_rank(Rank rank);
   // Every hop's handshake has finished.
   bool built() const { return steps_.empty() && !layers_.empty(); }
   // How many have finished theirs.
@@ -165,9 +175,6 @@ class Circuit final : Channel::Owner {
   bool strained() const {
     return !path_.empty() && context_.strain.behind(path_[0], context_.loop.now());
   }
-  // Whether other circuits may be held back for a refusal by that hop. At a client only the guard
-  // has that say, or a later hop could delay one visit and look for the delay in another.
-  bool refusal_is_shared(std::size_t position) const { return !context_.yields || position == 0; }
   // How long the handshakes that are left should take at most, with `more_hops` after them.
   Duration patience(std::size_t more_hops = 0) const;
   Time started_at() const { return started_at_; }
@@ -207,6 +214,7 @@ class Circuit final : Channel::Owner {
   void report_late(std::size_t position);
   bool await_trunks();
   bool await_passes();
+  bool await_turn();
   void start_step();
   void ask();
   wire::Opening wrap_in_forks(wire::Opening inner);
@@ -214,6 +222,7 @@ class Circuit final : Channel::Owner {
   void note_guard_delay(Duration taken);
   void watch_guard(Duration patience);
   void refused();
+  void ask_again(std::size_t refuser);
   void finish_step(Bytes reply);
   bool is_legal_reply(ByteSpan payload);
   void add_layer(std::optional<noise::Initiator::Finished> finished);
@@ -239,6 +248,7 @@ class Circuit final : Channel::Owner {
   VanguardRecord* vanguard_ = nullptr;
   bool link_was_open_ = true;
   std::uint8_t refusals_ = 0;
+  bool has_turn_ = false;
   bool awaiting_reply_ = false;
   bool overdue_ = false;
   // While a reply is being worked out, what follows it waits here, within the channel's credit.
@@ -250,7 +260,10 @@ class Circuit final : Channel::Owner {
   std::optional<CellBody> draft_;
   wire::Assembler assembler_;
   LateSignals signals_;
+  ForkPacer::Turn turn_;
   Timer timer_;
+  // From when its trunks are ready until its fork is answered.
+  Timer fork_limit_{context_.loop};
   Lifetime lifetime_;
 };
 

@@ -23,6 +23,11 @@ Dial::Dial(Origin& origin, Colour colour, const NodeId& last, wire::HopRole requ
   attempt();
 }
 
+void Dial::set_rank(Rank rank) {
+  rank_ = rank;
+  for (const auto& circuit : circuits_) circuit->set_rank(rank);
+}
+
 void Dial::attempt() {
   --attempts_left_;
   ++unanswered_;
@@ -35,6 +40,7 @@ void Dial::attempt() {
   const auto place =
       circuits_.insert(circuits_.end(), origin_.connect(colour_, last_, request_, key_, stems));
   Circuit& circuit = **place;
+  if (rank_) circuit.set_rank(*rank_);
   const bool is_steady = origin_.roster().has_started(Capability::kSteady);
   doubted_vanguard_ = is_steady && circuit.path().size() > 1 ? circuit.path()[1] : NodeId{};
   circuit.on_closed = [this, place] {

@@ -21,6 +21,8 @@ class Dial {
   // time for it, and then one of the two above. The handler must not destroy this.
   Task on_overdue;
 
+  // For its attempts, present and later.
+  void set_rank(Rank rank);
   // Whether the request may have arrived by an attempt that brought no reply.
   bool in_doubt() const { return unanswered_ > 0; }
 
@@ -37,6 +39,7 @@ class Dial {
   const wire::HopRole request_;
   int attempts_left_;
   int unanswered_ = 0;
+  std::optional<Rank> rank_;
   std::list<std::unique_ptr<Circuit>> circuits_;
   // That of the newest attempt, unless a late signal has come through it.
   NodeId doubted_vanguard_;

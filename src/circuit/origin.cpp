@@ -96,6 +96,7 @@ Origin::Origin(Loop& loop, Options options)
     seclusions_.emplace_back(loop, random_, seclusion_of(options_.kind));
     CircuitContext& context = of_colour(contexts_, colour);
     context.yields = !host;
+    context.heeds_refusals = options_.heeds_refusals;
     context.pace.in_crowd = [this] { return in_crowd(); };
     context.hedger.is_held = [=, this] { return choice_.none_answers(colour) || strained(colour); };
     context.hedger.pause = [=, this] { return patience(colour, kRoundTripsToLastHop); };
@@ -443,7 +444,10 @@ std::unique_ptr<Circuit> Origin::connect(Colour colour, const NodeId& last, wire
   auto circuit =
       stems ? stems(last) : stem(colour, last, to_point ? last_point_vanguard_ : NodeId{}).circuit;
   if (circuit->path().empty()) return circuit;
-  if (to_point) last_point_vanguard_ = circuit->path()[1];
+  if (to_point) {
+    last_point_vanguard_ = circuit->path()[1];
+    circuit->set_rank(Rank::kPoint);
+  }
   on_path(colour, request, with_hop(circuit->path(), last));
   circuit->extend(last, key ? *key : relay->handshake_key, std::move(request));
   return circuit;
@@ -469,9 +473,23 @@ bool Origin::strained(Colour colour) const {
   });
 }
 
+const ForkPacer* Origin::pacer_in_use(Colour colour) const {
+  const RelayInfo* guard = choice_.current(colour);
+  if (guard == nullptr || choice_.none_answers(colour)) return nullptr;
+  const auto& pacers = of_colour(contexts_, colour).pacers;
+  const auto found = pacers.find(guard->id);
+  return found != pacers.end() ? &found->second : nullptr;
+}
+
+bool Origin::has_backlog(Colour colour) const {
+  const ForkPacer* pacer = pacer_in_use(colour);
+  return pacer != nullptr && pacer->has_backlog();
+}
+
 bool Origin::overloaded(Colour colour) const {
+  const ForkPacer* pacer = pacer_in_use(colour);
   const auto trunk = trunk_in_use(colour);
-  return of_colour(stems_, colour).is_short() ||
+  return (pacer != nullptr && pacer->holds_back()) ||
          (options_.kind == Kind::kClient && trunk && trunk->holds_back());
 }
 

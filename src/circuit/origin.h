@@ -50,6 +50,8 @@ class Origin {
     bool new_addresses = false;
     // For a client that shares a `chain` and stores nothing: it stands for one that has restarted.
     bool restarted = false;
+    // False only for the flood tool, whose refused circuits ask again as an attacker's would.
+    bool heeds_refusals = true;
     // Another origin's. It then draws none, and they change only by `set_pins`.
     std::optional<Pins> pins;
   };
@@ -168,11 +170,8 @@ class Origin {
   void when_pins_answer(Colour colour, const std::vector<NodeId>& path, Task prompt);
   // See Strain.
   bool strained(Colour colour) const;
-  bool has_backlog(Colour colour) const {
-    const RelayInfo* guard = choice_.current(colour);
-    return guard != nullptr &&
-           of_colour(contexts_, colour).strain.has_backlog(guard->id, loop_.now());
-  }
+  // See ForkPacer.
+  bool has_backlog(Colour colour) const;
   // With the guard in use: see Link. Whatever was sent to this node before then may be on its way.
   Time in_touch_since(Colour colour) const {
     const RelayInfo* guard = choice_.current(colour);
@@ -190,8 +189,8 @@ class Origin {
     return guard != nullptr ? links_.load(guard->id) : Links::Load{};
   }
   Hedger& hedger(Colour colour) { return of_colour(contexts_, colour).hedger; }
-  // Whether relays have just refused its stems, and it has not yet made up for them, or its guard
-  // is turning visits away.
+  // Whether, by its own word, the guard in use is refusing or holding up this origin's circuits, or
+  // turning its visits away.
   bool overloaded(Colour colour) const;
   OwnPath own_path(Colour colour) const;
 
@@ -206,6 +205,8 @@ class Origin {
   static auto of_colour(Pair& pair, Colour colour) -> decltype(pair.front()) {
     return colour == Colour::kAmber ? pair.front() : pair.back();
   }
+  // That of the guard in use. Null if no guard answers, or none has been sent a circuit.
+  const ForkPacer* pacer_in_use(Colour colour) const;
   void add_pool(Colour colour, std::size_t least);
   // The first draw, or the stored pins, come with that secret.
   bool has_pins() const { return pins_.split.has_value(); }

@@ -20,8 +20,8 @@ void Purse::hold(bool held) {
   serve();
 }
 
-void Purse::await(const Lifetime& owner, Task then) {
-  waiters_.push_back({owner.watch(), std::move(then)});
+void Purse::await(const Lifetime& owner, Rank rank, Task then) {
+  waiters_.emplace(rank, Waiter{owner.watch(), std::move(then)});
   serve();
 }
 
@@ -38,9 +38,8 @@ std::optional<wire::Pass> Purse::spend() {
 
 void Purse::serve() {
   const auto alive = lifetime_.watch();
-  while (!waiters_.empty() && (waiters_.front().owner.expired() || covers_fork())) {
-    const Waiter first = std::move(waiters_.front());
-    waiters_.pop_front();
+  while (!waiters_.empty() && (waiters_.begin()->second.owner.expired() || covers_fork())) {
+    const Waiter first = std::move(waiters_.extract(waiters_.begin()).mapped());
     if (!first.owner.expired()) first.then();
     if (alive.expired()) return;
   }
@@ -58,7 +57,7 @@ void Purse::solve(const puzzle::Solver& solver, const wire::Pass& pass) {
   };
   solvers_().compute(slice, lifetime_.guard([this, pass](const auto& sliced) {
     const auto& [rest, solution] = sliced;
-    std::erase_if(waiters_, [](const Waiter& waiter) { return waiter.owner.expired(); });
+    std::erase_if(waiters_, [](const auto& waiter) { return waiter.second.owner.expired(); });
     const bool wanted = !waiters_.empty() && pass.salt == terms_.salt;
     if (!solution && wanted) return solve(rest, pass);
     solving_ = false;

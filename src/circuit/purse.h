@@ -1,8 +1,9 @@
 #pragma once
 
-#include <list>
+#include <map>
 
 #include "base/scheduler.h"
+#include "circuit/rank.h"
 #include "runtime/workers.h"
 #include "wire/pass.h"
 
@@ -23,8 +24,9 @@ class Purse {
   bool covers_fork() const { return !held_ && (terms_.effort == 0 || forks_ > 0 || bought_); }
   // A fork or a visit is waiting for a pass.
   bool is_solving() const { return solving_; }
-  // Runs `then` once a fork is covered, in the order of asking, unless `owner` has ended.
-  void await(const Lifetime& owner, Task then);
+  // Runs `then` once a fork is covered, by rank and then in the order of asking, unless `owner`
+  // has ended.
+  void await(const Lifetime& owner, Rank rank, Task then);
   // For a fork that is covered. Gives the pass that it must carry, if any.
   std::optional<wire::Pass> spend();
 
@@ -45,7 +47,7 @@ class Purse {
   int forks_ = 0;
   std::uint32_t number_ = 0;
   std::optional<wire::Pass> bought_;
-  std::list<Waiter> waiters_;
+  std::multimap<Rank, Waiter> waiters_;
   Lifetime lifetime_;
 };
 

@@ -103,6 +103,7 @@ void StemCourier::add_route(bool sparing) {
   const NodeId tried = has_end ? routes_.front().stem->last_hop() : NodeId{};
   const auto route = routes_.emplace(routes_.begin());
   route->stem = stems_(tried);
+  if (insists_) route->stem->set_rank(Rank::kFetch);
   route->taken = origin_.loop().now();
   const auto send_all = [this, route, sparing](ByteSpan /*reply*/) {
     if (!set_out_) set_out_ = origin_.loop().now();

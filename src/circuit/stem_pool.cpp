@@ -27,12 +27,10 @@ constexpr double kStockSeconds = 4;
 constexpr double kMostStock = 12;
 // So that the request which took a circuit does not wait for the handshakes of the next ones.
 constexpr Duration kHeadStart = 2ms;
-// After a refusal: while circuits are being asked for, and the first of the growing rests while
-// not.
-constexpr Duration kShortRest = 200ms;
-constexpr Duration kLongRest = 4s;
+constexpr Duration kDemandLasts = 200ms;
+// After a refusal. Until a pool has worked its node is not ready, and somebody may wait for that.
+constexpr Duration kLongestFirstRest = 8s;
 constexpr Duration kLongestRest = 30s;
-constexpr Duration kShortFor = 5s;
 // An overload leaves most clients with no stem. If each then built two at its next visit, that
 // would fill the network again.
 constexpr std::uint64_t kVisitsForRebuild = 4;
@@ -97,16 +95,13 @@ bool StemPool::is_sound(const Entry& entry) const {
   return source_.is_sound(*circuit) && !(trunk && trunk->retired());
 }
 
-// Within the last short rest.
-bool StemPool::in_demand() const { return context_.loop.now() < last_needed_ + kShortRest; }
-
-Duration StemPool::short_rest() const { return kShortRest + context_.pace.extra_pause(); }
+bool StemPool::in_demand() const { return context_.loop.now() < last_needed_ + kDemandLasts; }
 
 void StemPool::hurry() {
   last_needed_ = context_.loop.now();
   leisure_.stop();
   empty_.stop();
-  if (rest_.deadline() > last_needed_ + short_rest()) rest_.stop();
+  rest_.stop();
   refill();
 }
 
@@ -119,6 +114,7 @@ void StemPool::avoid_once(const NodeId& vanguard) {
 Stem StemPool::hand_over(List::iterator entry) {
   Stem stem = std::move(entry->stem);
   entry->list->erase(entry);
+  stem.circuit->set_rank(Rank::kVisit);
   stem.circuit->on_reply = nullptr;
   stem.circuit->on_message = nullptr;
   stem.circuit->on_closed = nullptr;
@@ -132,7 +128,6 @@ void StemPool::review(bool drop_all) {
     list->remove_if([&](const Entry& entry) { return drop_all || !is_sound(entry); });
   }
   if (drop_all) set_works(false);
-  if (source_.is_offline()) short_until_ = {};
   pause_.stop();
   replace();
 }
@@ -184,7 +179,7 @@ std::size_t StemPool::needed() const {
     return empty_.running() || (works_ && congested) ? 0 : 1;
   }
   if (empty_.running() && idle()) return 0;
-  if ((leisure_.running() || refusals_ > 0) && idle() && !in_demand()) return 1;
+  if ((leisure_.running() || refuser_ != nullptr) && idle() && !in_demand()) return 1;
   if (frugal()) return least_;
   return least_ + static_cast<std::size_t>(1.5 * demand_.peak_use(context_.loop.now()));
 }
@@ -227,6 +222,7 @@ bool StemPool::start_one() {
   entry->list = &building_;
   entry->number = started_++;
   Circuit& circuit = *entry->stem.circuit;
+  circuit.set_rank(Rank::kStock);
   circuit.on_reply = [this, entry](ByteSpan /*reply*/) { finished(entry); };
   circuit.on_message = [this, entry](ByteSpan /*illegal*/) { failed(entry); };
   circuit.on_closed = [this, entry] { failed(entry); };
@@ -244,16 +240,14 @@ void StemPool::move(List::iterator entry, List& to) {
 }
 
 void StemPool::finished(List::iterator entry) {
-  failures_ = refusals_ = 0;
+  failures_ = 0;
+  refuser_ = nullptr;
   forgone_ = false;
   // In order of starting. The order of finishing tells how far each middle is from the vanguard.
   const auto older = std::ranges::find_if(
       ready_, [&](const Entry& other) { return other.number < entry->number; });
   ready_.splice(older, *std::exchange(entry->list, &ready_), entry);
-  if (ready_.size() >= (sparing() ? 1 : least_)) {
-    short_until_ = {};
-    was_full_ = true;
-  }
+  if (ready_.size() >= (sparing() ? 1 : least_)) was_full_ = true;
   // At a random age, so that an idle node shows no rhythm. A trunk's own clock comes sooner.
   entry->timer.start(entry->stem.trunk ? wire::kLongestTrunk : random_.between(30min, 60min),
                      [this, entry] {
@@ -284,24 +278,20 @@ void StemPool::failed(List::iterator entry) {
   if (ready_.empty()) set_works(false);
 }
 
+// A stem that is in demand waits for its turn, and so does one that has no better vanguard to try.
 void StemPool::refused(List::iterator entry, std::size_t position) {
-  if (!entry->stem.circuit->strained()) return failed(entry);
-  if (!entry->stem.circuit->refusal_is_shared(position)) return;
+  const Circuit& circuit = *entry->stem.circuit;
+  if (position > 0) return circuit.strained() ? void() : failed(entry);
+  refuser_ = &context_.pacer(circuit.path()[0]);
+  if (in_demand()) return;
   entry->list->erase(entry);
-  short_until_ = context_.loop.now() + kShortFor;
-  if (!rest_.running()) rest_.start(draw_rest(), [this] { refill_when_free(); });
-}
-
-Duration StemPool::draw_rest() {
-  if (in_demand()) return random_.between(short_rest() / 2, short_rest());
-  const int refusals = refusals_++;
-  // Until the pool has worked, its node is not ready, and somebody may be waiting for that.
-  if (!works_) return random_.between(kLongRest / 2, 2 * kLongRest);
-  // Idle clients are so many that their tries alone would keep a congested network full.
-  if (idle() && source_.spread() > 0s && context_.pace.lag() > 0s)
-    return random_.between(kLongestLeisure / 8, kLongestLeisure);
-  const Duration rest = doubled(kLongRest, refusals, std::max(source_.spread(), kLongestRest));
-  return random_.between(rest / 2, rest);
+  if (rest_.running()) return;
+  const bool in_crowd = idle() && source_.spread() > 0s && context_.pace.lag() > 0s;
+  const Duration longest = !works_    ? kLongestFirstRest
+                           : in_crowd ? kLongestLeisure
+                                      : std::max(source_.spread(), kLongestRest);
+  rest_.start(refuser_->rest_for_stock(in_crowd ? context_.pace.lag() : 0s, longest),
+              [this] { refill_when_free(); });
 }
 
 void StemPool::set_works(bool works) {

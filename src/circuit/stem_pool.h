@@ -40,13 +40,11 @@ class StemPool {
   Stem take(const NodeId& unwanted_end = {});
   // The same, with neither that end nor that vanguard. It starts none, and so may give none.
   Stem take_from_stock(const NodeId& unwanted_end, const NodeId& unwanted_vanguard);
-  // Something is waiting for a circuit, so only a short rest may stand in the way.
+  // Something is waiting for a circuit, so no rest may stand in the way.
   void hurry();
   void resume() {
     if (std::exchange(held_, false)) refill();
   }
-  // For a few seconds after a refusal, or until the pool is full again.
-  bool is_short() const { return context_.loop.now() < short_until_; }
   // Makes the next `take` give one with another vanguard, if one is ready.
   void avoid_once(const NodeId& vanguard);
   // Drops the circuits that are no longer sound, or all of them, and builds others.
@@ -77,7 +75,7 @@ class StemPool {
   bool is_sound(const Entry& entry) const;
   void restock();
   void replace();
-  Duration short_rest() const;
+  bool is_short() const { return refuser_ != nullptr && refuser_->holds_back(); }
   void refill();
   void refill_when_free();
   bool start_one();
@@ -86,7 +84,6 @@ class StemPool {
   void overdue(List::iterator entry);
   void failed(List::iterator entry);
   void refused(List::iterator entry, std::size_t position);
-  Duration draw_rest();
   void set_works(bool works);
   static Stem hand_over(List::iterator entry);
 
@@ -104,14 +101,13 @@ class StemPool {
   List late_;
   std::uint64_t started_ = 0;
   int failures_ = 0;
-  // Rounds of refusals since a circuit was last built.
-  int refusals_ = 0;
+  // Of the guard that has refused a stem, until one is built.
+  ForkPacer* refuser_ = nullptr;
   bool was_full_ = false;
   bool held_ = false;
   // A sparing pool was left with no stem while its guard rationed, and has yet to rebuild it.
   bool forgone_ = false;
   Time last_needed_ = Time::min();
-  Time short_until_;
   bool works_ = false;
   // Nothing is built ahead of need while it runs.
   Timer pause_;

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <algorithm>
-#include <array>
 #include <map>
 #include <optional>
 #include <utility>
@@ -40,28 +39,13 @@ class Strain {
   void built(const NodeId& guard) {
     if (const auto found = notes_.find(guard); found != notes_.end()) found->second.refuser.reset();
   }
-  // The guard itself has refused a circuit, which will ask again after `pause`.
-  void put_off(const NodeId& guard, Time now, Duration pause) {
-    Time& earliest = *std::ranges::min_element(notes_[guard].retries);
-    earliest = std::max(earliest, now + std::min(pause, kLongest));
-  }
-  // So many wait to ask again that new ones would only take their places.
-  bool has_backlog(const NodeId& guard, Time now) const {
-    const auto found = notes_.find(guard);
-    return found != notes_.end() && now < std::ranges::min(found->second.retries);
-  }
 
  private:
-  // More than one visit and the stock of stems have.
-  static constexpr std::size_t kBacklog = 8;
-
   struct Note {
     Time until;
     Time lag_until;
     // The last to refuse, unless a circuit has been built since.
     std::optional<NodeId> refuser;
-    // The latest.
-    std::array<Time, kBacklog> retries{};
   };
   std::map<NodeId, Note> notes_;
 };

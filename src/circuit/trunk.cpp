@@ -23,9 +23,6 @@ constexpr Duration kRationingRemembered = 2min;
 // TCP sends a burst in slow start, and an echo waits behind it.
 constexpr int kRoundTripsBehindBurst = 3;
 constexpr Duration kLineIsOut = 5s;
-// By the hop's own word, for how long forks have waited there. And how long such a word is good.
-constexpr Duration kLongHold = 1s;
-constexpr Duration kShortFor = 5s;
 
 }  // namespace
 
@@ -98,20 +95,17 @@ void Trunk::time_burst(int echoes, std::function<void(Duration)> then) {
 
 void Trunk::note_refusal() {
   if (!ready() || !is_entrance()) return;
-  short_until_ = context_.loop.now() + kShortFor + context_.pace.extra_pause();
   purse_->empty();
   if (echoes_.empty()) send_echo(context_.loop.now(), {});
 }
 
 bool Trunk::rations() const {
-  return (terms_.effort > 0 || terms_.least_luck > 0) &&
-         context_.loop.now() < told_at_ + kRationingRemembered;
+  return !terms_.are_free() && context_.loop.now() < told_at_ + kRationingRemembered;
 }
 
-bool Trunk::lets_visit_begin() const { return !rations() && echoes_.size() < kMostEchoes; }
+bool Trunk::lets_visit_begin() const { return !warned_ && echoes_.size() < kMostEchoes; }
 
 bool Trunk::holds_back() const {
-  if (context_.loop.now() < short_until_) return true;
   return rations() && (terms_.least_luck > 0 || purse_.value().is_solving());
 }
 
@@ -139,14 +133,18 @@ void Trunk::learn_from(const wire::Echo& echo, Time begun, Time sent) {
 }
 
 void Trunk::hear_echo(ByteSpan message) {
+  if (message.empty() && path().size() == 1) {
+    warned_ = true;
+    return;
+  }
   const auto echo = wire::decode<wire::Echo>(message);
   if (!echo || echoes_.empty()) return circuit_->abandon();
   if (echoes_.front().burst > 1) return void(--echoes_.front().burst);
   const auto [begun, sent, timed, burst] = std::move(echoes_.front());
   echoes_.pop_front();
   if (is_entrance()) terms_ = echo->terms;
-  if (is_entrance() && echo->queue >= kLongHold)
-    short_until_ = std::max(short_until_, context_.loop.now() + kShortFor);
+  warned_ = !terms_.are_free();
+  if (path().size() == 1) context_.pacer(path()[0]).note_queue(echo->queue);
   if (burst == 0) learn_from(*echo, begun, sent);
   if (!echoes_.empty() && echoes_.front().burst == 0 && path().size() == 1) circuit_->watch_guard();
   told_at_ = context_.loop.now();
@@ -203,6 +201,7 @@ TrunkPath SharedTrunks::through(const std::vector<const RelayInfo*>& pins) {
     std::shared_ptr<Trunk>& trunk = trunks_[path];
     if (!trunk) {
       trunk = std::make_shared<Trunk>(context_, trunks, *relay);
+      trunk->set_rank(Rank::kSharedTrunk);
       trunk->on_retired = [this, path] { trunks_.erase(path); };
       if (path.size() <= 2) trunk->measure_with_forks();
     }

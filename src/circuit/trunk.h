@@ -32,6 +32,7 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
   // While it is being built. Runs once, when it is ready, has ended or has been refused.
   using Waiter = std::function<void(std::optional<std::size_t> refuser)>;
   void await(Waiter then) { waiting_.push_back(std::move(then)); }
+  void set_rank(Rank rank) { circuit_->set_rank(rank); }
   // Once it is ready. Takes the next step, so the fork must be queued before any other is made.
   std::pair<wire::ForkStep, ForkKeys> take_step();
 
@@ -67,8 +68,7 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
   bool rations() const;
   // Whether a visit may begin ahead of its terms: none is expected, and its question can leave.
   bool lets_visit_begin() const;
-  // Whether it is turning visits away, has lately refused or held up a fork, or work waits for a
-  // pass.
+  // Whether it is turning visits away, or work waits for a pass.
   bool holds_back() const;
   // Whether a visit has begun whose terms have yet to come.
   bool holds_forks() const { return holds_forks_; }
@@ -92,7 +92,8 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
   std::vector<Waiter> waiting_;
   wire::Terms terms_;
   Time told_at_ = Time::min();
-  Time short_until_ = Time::min();
+  // By its hop's last word, however old, a visit may be turned away.
+  bool warned_ = false;
   std::vector<Task> askers_;
   bool holds_forks_ = false;
   struct SentEcho {

@@ -23,9 +23,10 @@ bool VisitCircuits::keeps_trunk() {
   return origin_.in_crowd() && trunk_->vanguard_heard() > std::exchange(trunk_taken_, Time::max());
 }
 
-// A signal has come through the vanguard, so the next try keeps that. Otherwise a hop further on
-// could ask for vanguard after vanguard.
-void VisitCircuits::heed_signals(Circuit& circuit) {
+void VisitCircuits::follow(Circuit& circuit) {
+  circuit.set_rank(rank_);
+  // A signal has come through the vanguard, so the next try keeps that. Otherwise a hop further on
+  // could ask for vanguard after vanguard.
   circuit.on_delay = lifetime_.guard([this, &circuit](std::optional<std::size_t> position) {
     if (trunk_ && circuit.path()[1] == trunk_->path()[1])
       blame_ = !position       ? Blame::kUnexplained
@@ -45,7 +46,7 @@ std::unique_ptr<Circuit> VisitCircuits::take_from_stock(const NodeId& unwanted_e
                                middles.again(origin_.settled(), unwanted_end));
     if (forked && forked->last_hop() != unwanted_end) {
       middles.add(forked->last_hop());
-      heed_signals(*forked);
+      follow(*forked);
       return forked;
     }
   }
@@ -62,7 +63,7 @@ std::unique_ptr<Circuit> VisitCircuits::take_from_stock(const NodeId& unwanted_e
     if (!stem.circuit) return origin_.no_circuit(colour_);
   }
   middles.add(stem.circuit->last_hop());
-  heed_signals(*stem.circuit);
+  follow(*stem.circuit);
   return std::move(stem.circuit);
 }
 
@@ -115,7 +116,7 @@ void VisitCircuits::hold(Spare& spare, std::unique_ptr<Circuit> circuit) {
   if (!spare.circuit) return;
   spare.due = origin_.loop().now() + spare.circuit->patience();
   spare.circuit->on_message = [&spare](ByteSpan /*illegal*/) { spare.circuit.reset(); };
-  heed_signals(*spare.circuit);
+  follow(*spare.circuit);
   spare.circuit->on_late = [this, &spare](std::size_t position) {
     if (position == 1) {
       spare.due = origin_.loop().now();

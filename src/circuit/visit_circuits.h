@@ -44,6 +44,8 @@ class VisitCircuits {
   }
   // That rendezvous point has answered, so the hedge for a late signal need not risk another.
   void prefer_rendezvous(const NodeId& relay) { proven_ = relay; }
+  // For the circuits that it takes or starts from now on.
+  void set_rank(Rank rank) { rank_ = rank; }
   // The visit starts again from nothing.
   void drop();
   // As Origin::connect.
@@ -60,7 +62,7 @@ class VisitCircuits {
   };
 
   bool keeps_trunk();
-  void heed_signals(Circuit& circuit);
+  void follow(Circuit& circuit);
   std::unique_ptr<Circuit> take_from_stock(const NodeId& unwanted_end);
   void fork(Spare& spare, const RelayInfo* relay = nullptr);
   void hold(Spare& spare, std::unique_ptr<Circuit> circuit);
@@ -79,6 +81,7 @@ class VisitCircuits {
   // While a ride is prepared, `stem_` is for the lookup. It has left until the next try.
   enum class Ride : std::uint8_t { kNone, kPrepared, kLeft };
   Ride ride_ = Ride::kNone;
+  Rank rank_ = Rank::kVisit;
   bool trunk_works_ = false;
   int tries_in_strain_ = 0;
   // What the last delay on the present trunk was put down to.

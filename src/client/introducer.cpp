@@ -134,6 +134,7 @@ void Introducer::retry(const wire::IntroBusy& busy) {
 void Introducer::send(const std::optional<wire::Work>& work) {
   const wire::Introduce introduce{request_.point.token, work, handshake_->message()};
   stage_ = Stage::kSent;
+  left_ = false;
   listen(circuits_->connect(request_.point.relay,
                             wire::ToIntroPoint{wire::encode<wire::IntroRequest>(introduce)}));
 }
@@ -148,12 +149,14 @@ void Introducer::listen(std::unique_ptr<Circuit> to_point) {
     on_late(position + 1 < to_point_->path().size() ? Late::kOwnPath : Late::kPoint);
   };
   to_point_->on_closed = [this] {
+    left_ = has_left();
     circuits_->lost_connection(*to_point_);
     lose_circuit();
   };
 }
 
 void Introducer::hear(ByteSpan message) {
+  left_ = true;
   const auto reply = wire::decode<wire::IntroReply>(message);
   if (!reply) return lose_point();
   const bool undecided = stage_ == Stage::kSent || stage_ == Stage::kWaiting;
@@ -291,6 +294,7 @@ void Introducer::suspect() {
 }
 
 void Introducer::close() {
+  left_ = has_left();
   stage_ = Stage::kQuiet;
   puzzle_.reset();
   pause_.stop();

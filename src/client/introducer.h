@@ -42,9 +42,9 @@ class Introducer final : public Attempt {
   Duration handicap() const override;
   void suspect() override;
 
-  // Whether the hello is on its way to the point, or there.
+  // Whether its newest hello has left for the point, whatever has become of it since.
   bool has_left() const {
-    return to_point_ && (to_point_->built() || to_point_->awaits_last_reply());
+    return left_ || (to_point_ && (to_point_->built() || to_point_->awaits_last_reply()));
   }
 
  private:
@@ -79,6 +79,7 @@ class Introducer final : public Attempt {
   Stage stage_ = Stage::kQuiet;
   // Since when a point or the host has had the hello, unless no join can come of that.
   std::optional<Time> taken_;
+  bool left_ = false;
   bool crowded_ = false;
   bool lapsed_ = false;
   // A seat's offer waits here until a descriptor says whose signature it needs.

@@ -17,7 +17,7 @@ class LinePace {
   using Echo = std::function<bool(std::function<void(Duration)>)>;
 
   // A guard that is full keeps its queue short by refusing, so no echo shows that. New visits wait
-  // while `has_backlog`: see Strain.
+  // while `has_backlog`: see ForkPacer.
   LinePace(Scheduler& scheduler, Echo echo, std::function<bool()> has_backlog)
       : scheduler_(scheduler), echo_(std::move(echo)), has_backlog_(std::move(has_backlog)) {}
 

@@ -60,6 +60,7 @@ class Visits::Port final : public VisitPort {
         turn_(visits.paces_.at(static_cast<std::size_t>(colour()))),
         ticket_(visits.origin_.loop().intake()),
         admission_(visits.origin_, colour()) {
+    if (resume) request_.circuits->set_rank(Rank::kResume);
     admission_.on_revoked = [this] {
       lookup_.reset();
       request_.circuits->drop();
@@ -69,6 +70,7 @@ class Visits::Port final : public VisitPort {
 
   void use_for_lookups(std::optional<Period> period) {
     for_lookups_ = true;
+    request_.circuits->set_rank(Rank::kFetch);
     period_ = period;
   }
 

@@ -41,7 +41,10 @@ Switchboard::Switchboard(Loop& loop, Links& links, const NodeId& self, Handshake
       admission_(loop, [this] {
         if (const auto relay = roles_.draw_middle()) poll_.ask(*relay);
       }) {
-  poll_.on_sample = std::bind_front(&AdmissionControl::hear, &admission_);
+  poll_.on_sample = [this](const PressurePoll::Sample& sample) {
+    admission_.hear(sample);
+    trunks_.warn_of_lottery(admission_.terms().least_luck);
+  };
   poll_.on_alarm = [this](const NodeId& from) {
     if (is_visible(from) && !is_visible(self_)) admission_.alarm();
   };
@@ -166,7 +169,9 @@ void Switchboard::answer(const wire::Create& create, std::unique_ptr<Channel> ch
   std::visit(
       Overloaded{
           [&](const wire::KeepTrunk&) {
-            trunks_.add(std::move(hop), create.position == 0 ? ByteSpan(link->bytes) : ByteSpan());
+            if (create.position > 0) return trunks_.add(std::move(hop), {});
+            trunks_.add(std::move(hop), link->bytes,
+                        request->extensions.find(wire::WarnOfLottery::kTag).has_value());
           },
           [&](const wire::Forward&) {
             hop->send({});

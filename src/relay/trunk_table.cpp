@@ -6,25 +6,57 @@ namespace lh {
 namespace {
 
 constexpr Duration kFirstStepWithin = 1s;
+// The mean wait for a warning if every visit had long been losing. All warnings together can be
+// seconds of the network's packets, so a brief or mild lottery, which costs few stems, sends few.
+constexpr Duration kWarnedWithin = 10s;
 
 }  // namespace
 
-TrunkTable::Entry::Entry(Scheduler& scheduler, std::unique_ptr<LastHop> end, const Secret& seed)
-    : hop(std::move(end)),
+TrunkTable::Entry::Entry(TrunkTable& owner, std::unique_ptr<LastHop> end, const Secret& seed)
+    : table(owner),
+      hop(std::move(end)),
       chain(seed, static_cast<std::uint8_t>(hop->position())),
-      pulse(scheduler) {}
+      pulse(owner.scheduler_) {}
 
-void TrunkTable::add(std::unique_ptr<LastHop> hop, ByteSpan reply) {
+void TrunkTable::Entry::set_warned(bool warned) {
+  if (warned && unwarned) table.unwarned_.erase(*std::exchange(unwarned, std::nullopt));
+  if (!warned && !unwarned && wants_warning)
+    unwarned = table.unwarned_.insert(table.unwarned_.end(), chain.id());
+}
+
+void TrunkTable::add(std::unique_ptr<LastHop> hop, ByteSpan reply, bool wants_warning) {
   const auto seed = hop->answer(reply);
   if (!seed) return;
-  auto made = std::make_unique<Entry>(scheduler_, std::move(hop), *seed);
+  auto made = std::make_unique<Entry>(*this, std::move(hop), *seed);
   Entry& trunk = *made;
+  trunk.wants_warning = wants_warning;
+  trunk.set_warned(false);
   const auto end = [this, id = trunk.chain.id()] { trunks_.take(id); };
   trunk.hop->on_message = [this, &trunk, end](ByteSpan message) {
     if (!hear(trunk, message)) end();
   };
   trunk.hop->on_closed = end;
   trunks_.put(trunk.chain.id(), std::move(made), wire::kLongestTrunk);
+}
+
+// Each trunk has a draw of its own, so when one is warned says nothing of the others.
+void TrunkTable::warn_of_lottery(wire::Luck least) {
+  const Time now = scheduler_.now();
+  const Duration elapsed = std::min<Duration>(now - std::exchange(warned_at_, now), 1s);
+  const double losing = static_cast<double>(least) / wire::kLucks;
+  lately_losing_.count(now, losing * in_seconds(elapsed));
+  const double urgency = std::pow(std::min(losing, lately_losing_.per_second(now)), 2);
+  if (least <= 1) return;
+  std::vector<TrunkId> due;
+  std::ranges::copy_if(unwarned_, std::back_inserter(due), [&](const TrunkId& /*id*/) {
+    return random_.between(0s, kWarnedWithin) < scaled(elapsed, urgency);
+  });
+  for (const TrunkId& id : due) {
+    const auto* found = trunks_.find(id);
+    if (found == nullptr) continue;
+    (*found)->set_warned(true);
+    (*found)->hop->send({});
+  }
 }
 
 bool TrunkTable::hear(Entry& trunk, ByteSpan message) {
@@ -66,6 +98,7 @@ void TrunkTable::echo(Entry& trunk) {
   auto [terms, free_until] = terms_(hop.channel());
   if (trunk.account.has_free_forks(free_until, scheduler_.now()))
     terms = {.least_luck = terms.least_luck};
+  trunk.set_warned(!terms.are_free());
   hop.send(wire::encode(wire::Echo{wire::in_millis(queue_(hop.position(), hop.channel())), terms}));
 }
 

@@ -1,7 +1,10 @@
 #pragma once
 
+#include <list>
+
 #include "base/expiring.h"
 #include "base/random.h"
+#include "base/rate.h"
 #include "relay/account.h"
 #include "relay/last_hop.h"
 #include "wire/fork.h"
@@ -20,7 +23,10 @@ class TrunkTable {
       : scheduler_(scheduler), queue_(std::move(queue)), terms_(std::move(terms)) {}
 
   // Answers the hop's handshake with `reply`.
-  void add(std::unique_ptr<LastHop> hop, ByteSpan reply);
+  void add(std::unique_ptr<LastHop> hop, ByteSpan reply, bool wants_warning = false);
+  // Call it about once a second or more, while there is a lottery. It tells some of the clients
+  // that have not heard of it, so that their next visits ask before they use a stem.
+  void warn_of_lottery(wire::Luck least);
 
   // Call it as the fork's first cell arrives, since only those keep their order. A step that is
   // spent, or too far ahead, ends the trunk.
@@ -38,13 +44,21 @@ class TrunkTable {
   std::size_t size() const { return trunks_.size(); }
 
  private:
+  using Unwarned = std::list<TrunkId>;
   struct Entry {
-    Entry(Scheduler& scheduler, std::unique_ptr<LastHop> end, const Secret& seed);
+    Entry(TrunkTable& owner, std::unique_ptr<LastHop> end, const Secret& seed);
+    Entry(const Entry&) = delete;
+    Entry& operator=(const Entry&) = delete;
+    ~Entry() { set_warned(true); }
+    void set_warned(bool warned);
+    TrunkTable& table;
     std::unique_ptr<LastHop> hop;
     ForkChain chain;
     Timer pulse;
     Account account{chain.id()};
     Time turns_away_until = Time::min();
+    bool wants_warning = false;
+    std::optional<Unwarned::iterator> unwarned;
   };
 
   Entry* find(const TrunkId& id, const Channel& from);
@@ -56,6 +70,9 @@ class TrunkTable {
   const Queue queue_;
   const Terms terms_;
   Random random_;
+  Unwarned unwarned_;
+  Time warned_at_{};
+  Rate lately_losing_{20s};
   Expiring<TrunkId, std::unique_ptr<Entry>> trunks_{scheduler_, SIZE_MAX};
 };
 

@@ -52,6 +52,11 @@ struct ToIntroPoint {
 };
 // A pinned hop: see fork.h.
 struct KeepTrunk {};
+// In a client's request for a trunk at its guard, which may then send it an empty message when it
+// holds a lottery that no echo has told of.
+struct WarnOfLottery {
+  static constexpr ExtensionTag kTag = may_ignore(2);
+};
 using HopRole = OneOf<Kind<0, Forward>, Kind<1, Await>, Kind<2, Join>, Kind<3, ToDirectory>,
                       Kind<4, ToIntroPoint>, Kind<5, KeepTrunk>>;
 
@@ -59,7 +64,8 @@ using HopRole = OneOf<Kind<0, Forward>, Kind<1, Await>, Kind<2, Join>, Kind<3, T
 struct HopRequest {
   std::uint8_t position = 0;
   HopRole role;
-  Extensions<TellIfLate> extensions = greased<Extensions<TellIfLate>>();
+  Extensions<TellIfLate, WarnOfLottery> extensions =
+      greased<Extensions<TellIfLate, WarnOfLottery>>();
   LH_FIELDS(position, role, extensions)
 };
 LH_MESSAGE(HopRequest);

@@ -25,6 +25,8 @@ struct Terms {
   // A visit with less must not begin.
   Luck least_luck = 0;
   LH_FIELDS(effort, salt, least_luck)
+
+  bool are_free() const { return effort == 0 && least_luck == 0; }
 };
 
 inline constexpr int kForksInPass = 4;

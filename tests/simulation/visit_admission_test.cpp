@@ -33,6 +33,7 @@ class Applicant {
     begun = false;
     admission_.emplace(origin(), Colour::kAmber).await([this] { begun = true; });
   }
+  void give_up() { admission_.reset(); }
 
   bool begun = false;
 
@@ -54,6 +55,34 @@ TEST(VisitAdmission, AVisitWhoseQuestionCannotLeaveDoesNotBeginAheadOfItsTerms) 
     network.run_for(3s);
     EXPECT_TRUE(applicant.begun);
   }
+}
+
+TEST(VisitAdmission, AClientThatWasIdleAsASurgeBeganAsksFirstUntilItHearsOfRoom) {
+  std::string scenario(kFullNetwork);
+  scenario.replace(scenario.find("at_s = 5"), 8, "at_s = 5, until_s = 120");
+  scenario.replace(scenario.find("duration_s = 200"), 16, "duration_s = 400");
+  scenario.replace(scenario.find("rate = 70"), 9, "rate = 140");
+  Cast cast(Scenario::parse(scenario, "network"), 1);
+  const Director director(cast, false);
+  cast.fabric.run_until(cast.zero - 10s);
+  Member& client = cast.add(*cast.machines[3][0], 3, Role::kClient);
+  launch<Client>(client, {.origin = {.network = cast.network, .state = kState}});
+  Applicant applicant(client);
+  const auto begins_at_once = [&](Duration at) {
+    cast.fabric.run_until(cast.zero + at);
+    bool begun = false;
+    client.process->defer([&] {
+      applicant.apply();
+      begun = applicant.begun;
+    });
+    cast.fabric.run_until(cast.fabric.now() + 1s);
+    client.process->defer([&] { applicant.give_up(); });
+    return begun;
+  };
+  EXPECT_TRUE(begins_at_once(0s));
+  EXPECT_FALSE(begins_at_once(115s));
+  begins_at_once(395s);
+  EXPECT_TRUE(begins_at_once(398s));
 }
 
 TEST(VisitAdmission, AVisitBeginsThoughTheTrunkThatItIsPayingOnRetires) {

@@ -93,6 +93,36 @@ TEST_F(PassesTest, OnlyAVisitThatHasLostHasItsFirstStepStopped) {
   EXPECT_EQ(directory_requests_, 2);
 }
 
+TEST_F(PassesTest, AResumeHasTheFirstPass) {
+  await_price();
+  Purse& purse = guard_trunk().purse();
+  const Lifetime owner;
+  std::vector<Rank> order;
+  purse.hold(true);
+  for (const Rank rank : {Rank::kStock, Rank::kVisit, Rank::kResume})
+    purse.await(owner, rank, [&order, rank] { order.push_back(rank); });
+  purse.hold(false);
+  ASSERT_TRUE(run_until(loop_, [&] { return order.size() == 3; }));
+  EXPECT_EQ(order, (std::vector{Rank::kResume, Rank::kVisit, Rank::kStock}));
+}
+
+TEST_F(PassesTest, OnlyATrunkThatAskedForItIsWarnedOfALottery) {
+  std::list<Watched> unwarned;
+  std::list<Watched> warned;
+  for (int i = 0; i < 100; ++i) {
+    context_.yields = false;
+    ASSERT_TRUE(answers(unwarned.emplace_back(build({0}, wire::KeepTrunk{}))));
+    context_.yields = true;
+    ASSERT_TRUE(answers(warned.emplace_back(build({0}, wire::KeepTrunk{}))));
+  }
+  fill_network_for(0);
+  const auto has_heard = [](const Watched& trunk) { return !trunk.messages.empty(); };
+  ASSERT_TRUE(run_until(loop_, [&] { return std::ranges::count_if(warned, has_heard) >= 4; }));
+  EXPECT_TRUE(std::ranges::none_of(unwarned, has_heard));
+  for (const Watched& trunk : warned)
+    EXPECT_TRUE(trunk.messages.empty() || trunk.messages == std::vector<Bytes>(1));
+}
+
 TEST_F(PassesTest, NoUserAndNoPinnableRelayMakesAGuardPoll) {
   for (int i = 0; i < 50; ++i) ASSERT_TRUE(answers(Watched(build({0, 1, 2}, wire::Forward{}))));
   terms(0);

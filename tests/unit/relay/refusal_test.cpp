@@ -35,6 +35,7 @@ class RefusalTest : public SwitchboardTest {
             .is_sound = [](const Circuit& /*circuit*/) { return true; }};
   }
   bool strained() const { return context_.strain.behind(nodes_[0]->peer.id, loop_.now()); }
+  bool held_back() { return context_.pacer(nodes_[0]->peer.id).holds_back(); }
 
   std::list<Conversation> refusing_;
   std::list<Timer> delays_;
@@ -122,23 +123,44 @@ TEST_F(RefusalTest, ACircuitThatIsAlwaysRefusedGivesUp) {
   EXPECT_GT(loop_.now() - began, 1s);
 }
 
-// Each pause is then at least 4 s.
-TEST_F(RefusalTest, ACircuitThatALateGuardRefusesIsNotKeptPastItsDeadline) {
+// Each pause is then at least 4 s. A vanguard's refusal is followed by the same pauses.
+TEST_F(RefusalTest, AnUnpacedCircuitThatALateGuardRefusesIsNotKeptPastItsDeadline) {
+  context_.heeds_refusals = false;
   ASSERT_TRUE(answers(Watched(build({0, 1, 2}, wire::Forward{}))));
   refuse(0, 1000, 700ms);
   EXPECT_FALSE(answers(Watched(build({0, 1, 2}, wire::Forward{}))));
   EXPECT_LE(refused_.size(), 2);
 }
 
+TEST_F(RefusalTest, AForkThatItsGuardHoldsClosesAndBlamesNoLaterHop) {
+  ASSERT_TRUE(answers(Watched(build({0, 1, 2}, wire::Forward{}))));
+  nodes_[0]->links.serve(Topic::kCircuit, [this](std::unique_ptr<Channel> channel) {
+    refusing_.emplace_back(std::move(channel), kMostHopMessage);
+  });
+  const Watched stem(build({0, 1, 2}, wire::Forward{}));
+  EXPECT_FALSE(answers(stem));
+  EXPECT_EQ(stem.circuit->hops(), 0);
+}
+
+TEST_F(RefusalTest, AfterAGuardsRefusalAResumesCircuitsGoBeforeAVisits) {
+  ASSERT_TRUE(answers(Watched(build({0, 1, 2}, wire::Forward{}))));
+  std::list<Watched> visits;
+  for (int i = 0; i < 20; ++i) visits.emplace_back(build({0, 1, 2}, wire::Forward{}));
+  const Watched resume(build({0, 1, 2}, wire::Forward{}));
+  resume.circuit->set_rank(Rank::kResume);
+  for (int i = 0; i < 10; ++i) context_.pacer(nodes_[0]->peer.id).note_refusal();
+  ASSERT_TRUE(answers(resume));
+  EXPECT_FALSE(visits.back().reply);
+}
+
 TEST_F(RefusalTest, OnlyAGuardsOwnRefusalShowsThatItHoldsWorkBack) {
   context_.yields = true;
   ASSERT_TRUE(answers(Watched(build({0, 1, 2}, wire::Forward{}))));
-  const auto guard = trunks(std::array{0}).front();
   for (const int relay : {2, 1, 0}) {
     refuse(relay, 1);
     Watched stem(build({0, 1, 2}, wire::Forward{}));
     std::optional<bool> holds_back;
-    stem.circuit->on_refused = [&](std::size_t /*position*/) { holds_back = guard->holds_back(); };
+    stem.circuit->on_refused = [&](std::size_t /*position*/) { holds_back = held_back(); };
     answers(stem);
     EXPECT_EQ(holds_back, relay == 0) << relay;
   }
@@ -178,7 +200,7 @@ TEST_F(RefusalTest, ARefusedPoolRestsUntilAVisitNeedsIt) {
   Random random(1);
   StemPool pool(context_, random, 3, stems());
   pool.review();
-  ASSERT_TRUE(run_until(loop_, [&] { return pool.is_short(); }));
+  ASSERT_TRUE(run_until(loop_, [&] { return held_back(); }));
   const Time refused_at = loop_.now();
   run_for(loop_, 500ms);
   EXPECT_TRUE(builds_ == 3 || loop_.now() > refused_at + 1500ms);
@@ -186,7 +208,7 @@ TEST_F(RefusalTest, ARefusedPoolRestsUntilAVisitNeedsIt) {
     pool.hurry();
     return pool.ready() >= 3;
   }));
-  EXPECT_FALSE(pool.is_short());
+  EXPECT_TRUE(run_until(loop_, [&] { return !held_back(); }));
 }
 
 TEST_F(RefusalTest, AnIdlePoolThatWasRefusedStillFillsForAVisit) {
@@ -196,7 +218,7 @@ TEST_F(RefusalTest, AnIdlePoolThatWasRefusedStillFillsForAVisit) {
   ASSERT_TRUE(run_until(loop_, [&] { return pool.ready() >= 3; }));
   refuse(0, 1);
   pool.review(true);
-  ASSERT_TRUE(run_until(loop_, [&] { return pool.is_short(); }));
+  ASSERT_TRUE(run_until(loop_, [&] { return held_back(); }));
   EXPECT_TRUE(run_until(loop_, [&] {
     pool.hurry();
     return pool.ready() >= 2;
@@ -271,9 +293,9 @@ TEST_F(RefusalTest, NorDoesOneMakeItsPoolShort) {
   pool.review();
   ASSERT_TRUE(run_until(loop_, [&] {
     context_.strain.hold(nodes_[0]->peer.id, loop_.now(), 1h);
-    return builds_ > 3 || pool.is_short();
+    return builds_ > 3 || held_back();
   }));
-  EXPECT_FALSE(pool.is_short());
+  EXPECT_FALSE(held_back());
 }
 
 TEST_F(RefusalTest, NorDoesAVanguardThatRefusesItsTrunk) {
@@ -284,9 +306,9 @@ TEST_F(RefusalTest, NorDoesAVanguardThatRefusesItsTrunk) {
   pool.review();
   ASSERT_TRUE(run_until(loop_, [&] {
     context_.strain.hold(nodes_[0]->peer.id, loop_.now(), 1h);
-    return pool.ready() > 0 || pool.is_short();
+    return pool.ready() > 0 || held_back();
   }));
-  EXPECT_FALSE(pool.is_short());
+  EXPECT_FALSE(held_back());
   EXPECT_EQ(refused_.size(), 2);
 }
 
