@@ -12,6 +12,8 @@ LONGEST_SILENCE = 60 + 2
 LONGEST_INTRODUCTION = 12
 """Over all its tries. The flood tool calls it silent only when one try takes as long."""
 LONGEST_FROM_POINT = 9 + 0.5
+LATEST_REFUSAL = 9
+"""For one that never left, behind a guard that said that it had no room."""
 PROMPT = 10
 """The brief's "within seconds"."""
 DOCUMENTED = "not_found offline rendezvous_failed timeout busy no_quorum refused overloaded".split()
@@ -127,7 +129,7 @@ def answered_once(timeline: Timeline) -> Finding:
     finding = Finding()
     for flood in timeline["flood"]:
         got = flood["answer"]
-        ends = "served", "busy", "gone", "unheard", "refused", "lost"
+        ends = "served", "busy", "gone", "unheard", "refused", "lost", "overloaded"
         outcomes = {key: got.get(key, 0) for key in ends}
         finding.judge(
             flood,
@@ -135,6 +137,7 @@ def answered_once(timeline: Timeline) -> Finding:
             silent=sum(outcomes.values()) != got.get("sent", 0),
             late=got.get("wait_s", {}).get("max", 0) > LONGEST_INTRODUCTION,
             late_from_point=got.get("longest_from_point_s", 0) > LONGEST_FROM_POINT,
+            late_refusal=got.get("longest_refusal_s", 0) > LATEST_REFUSAL,
             answered_twice=got.get("surplus"),
         )
         finding.notes.update(outcomes | {"sent again": _repeats(flood)})

@@ -10,7 +10,7 @@ from ..checks.timeline import Timeline
 from ..checks.visit_rules import succeeded
 from ..scenario import Scenario, Traffic
 
-FLOOD_OUTCOMES = "busy", "gone", "unheard", "refused", "lost", "silent"
+FLOOD_OUTCOMES = "busy", "gone", "unheard", "refused", "lost", "overloaded", "silent"
 
 
 class Outcomes:

@@ -5,6 +5,7 @@
 #include "base/backoff.h"
 #include "base/error.h"
 #include "base/log.h"
+#include "client/verdict.h"
 #include "directory/instances.h"
 
 namespace lh::flood {
@@ -26,10 +27,9 @@ constexpr Duration kRest = 2s;
 // The pauses double, and come to about 2 s: time for a host to register again.
 constexpr int kMostRepeats = 6;
 constexpr Duration kRepeatPause = 32ms;
-// In link round trips: to the rendezvous and then the point, and from its reply to the greeting.
+// In link round trips: to the rendezvous and then the point.
 constexpr double kToPoint = 7;
-constexpr double kToGreeting = 4;
-constexpr Duration kPatienceInQueue = 2s;
+constexpr Duration kReviewGap = 250ms;
 // A tool that cannot keep up must fall behind, and not leave replies unread in long turns of its
 // loop.
 constexpr int kMostInTurn = 4;
@@ -55,7 +55,8 @@ Flood::Flood(Loop& loop, Options options)
       made_(loop.now()),
       solvers_(loop, options_.solvers) {
   while (origins_.size() < options_.clients) {
-    origins_.emplace_back(loop, Origin::Options{.network = options_.network});
+    origins_.emplace_back(loop,
+                          Origin::Options{.network = options_.network, .heeds_refusals = false});
   }
   await_ready();
 }
@@ -104,7 +105,7 @@ void Flood::aim(const Fetched& descriptor) {
 
 void Flood::tick() {
   const Duration elapsed = loop_.now() - began();
-  if (elapsed >= options_.duration && tries_under_way_ == 0) return on_over();
+  if (elapsed >= options_.duration && under_way_ == 0) return on_over();
   tick_.start(kTick, [this] { tick(); });
   if (elapsed >= options_.duration) return;
 
@@ -158,12 +159,8 @@ void Flood::introduce(Shot& shot) {
                                                                      .circuits = circuits,
                                                                      .rendezvous_first = true});
   Introducer& introducer = *shot.introducer;
-  introducer.on_waiting = [this, &shot](bool crowded) {
-    // Or one that waited at its own guard would pass for one that its point left unanswered.
-    if (!shot.reached_point && shot.introduction) await_reply(shot);
-    const Duration in_queue = crowded ? kPatienceInQueue : 0s;
-    shot.due.start(shot.origin->patience(colour(), kToGreeting) + in_queue,
-                   [this, &shot] { hedge(shot); });
+  introducer.on_waiting = [this, &shot](bool /*crowded*/) {
+    shot.due.stop();
     shot.reached_point = loop_.now();
     shot.target->failures = 0;
   };
@@ -182,40 +179,44 @@ void Flood::introduce(Shot& shot) {
   };
 }
 
+// A try that is overdue has its guard asked, as a visit's does, and that says if it is the cause.
 void Flood::await_point(Shot& shot) {
   await_reply(shot);
-  shot.due.start(shot.origin->patience(colour(), kToPoint), [this, &shot] { hedge(shot); });
-}
-
-bool Flood::may_try_again(const Shot& shot) const {
-  return shot.introduction && !shot.introduction->settled && !shot.hedged &&
-         loop_.now() - shot.introduction->sent < Ledger::kLongestWait;
-}
-
-void Flood::hedge(Shot& shot) {
-  if (!may_try_again(shot)) return;
-  shot.introducer->suspect();
-  Hedger& hedger = shot.origin->hedger(colour());
-  if (!hedger.allow()) return shot.due.start(hedger.pause(), [this, &shot] { hedge(shot); });
-  shot.hedged = true;
-  note_failure(*shot.target);
-  Shot& other = shots_.add(std::make_unique<Shot>(loop_, next_target(shot.target.get())));
-  other.introduction = shot.introduction;
-  ++other.introduction->tries_under_way;
-  ++tries_under_way_;
-  ledger_.count_hedge();
-  introduce(other);
-  await_point(other);
+  shot.due.start(shot.origin->patience(colour(), kToPoint),
+                 [&shot] { shot.introducer->suspect(); });
 }
 
 void Flood::await_reply(Shot& shot) {
-  shot.limit.start(kGiveUpAfter, [this, &shot] { finish(shot, Outcome::kSilent); });
+  shot.limit.start(kGiveUpAfter, [this, &shot] {
+    const auto give_up = [this, &shot] { finish(shot, Outcome::kSilent); };
+    if (!shot.reached_point) return give_up();
+    // The introduction has had no reply in time, but the point's own time counts from its arrival.
+    if (!std::exchange(shot.introduction->settled, true))
+      ledger_.close(Outcome::kSilent, shot.effort > 0, loop_.now() - shot.introduction->sent);
+    shot.limit.start_at(*shot.reached_point + kGiveUpAfter, give_up);
+  });
 }
 
-// A visitor would have been told `overloaded`.
-bool Flood::was_refused_by_guard(const Shot& shot, Outcome outcome) const {
-  const bool lost = outcome == Outcome::kPointUnreached || outcome == Outcome::kRendezvousLost;
-  return lost && !shot.reached_point && shot.origin->strained(colour());
+// No try has left, and the guard's own word is that it has no room.
+bool Flood::is_held_back(const Shot& shot) const {
+  return !shot.introduction->has_left && !shot.introducer->has_left() &&
+         shot.origin->overloaded(colour());
+}
+
+void Flood::turn_away(Shot& shot) {
+  Introduction& introduction = *shot.introduction;
+  const Duration wait = loop_.now() - introduction.sent;
+  if (introduction.settled || wait > Ledger::kLatestRefusal || !is_held_back(shot)) return;
+  introduction.settled = true;
+  ledger_.close(Outcome::kOverloaded, shot.effort > 0, wait);
+}
+
+void Flood::review(Shot& shot) {
+  turn_away(shot);
+  if (!shot.introduction->settled &&
+      loop_.now() < shot.introduction->sent + Ledger::kLatestRefusal) {
+    shot.review.start(kReviewGap, [this, &shot] { review(shot); });
+  }
 }
 
 void Flood::note_failure(Target& target) const {
@@ -232,8 +233,11 @@ void Flood::fail(Shot& shot, Setback setback) {
 }
 
 void Flood::repeat_or_finish(Shot& shot, Outcome outcome) {
-  if (!may_try_again(shot) || shot.introduction->repeats == kMostRepeats)
+  if (!shot.introduction || shot.introduction->repeats == kMostRepeats ||
+      loop_.now() - shot.introduction->sent >= Ledger::kLongestWait) {
     return finish(shot, outcome);
+  }
+  shot.introduction->has_left |= shot.introducer->has_left();
   if (shot.reached_point) ledger_.time_from_point(outcome, loop_.now() - *shot.reached_point);
   count_repeat(shot, outcome);
   shot.effort = 0;
@@ -246,18 +250,20 @@ void Flood::repeat_or_finish(Shot& shot, Outcome outcome) {
   });
 }
 
+// What never reaches a point after its introduction has had its outcome is no part of that one.
 void Flood::count_repeat(const Shot& shot, Outcome outcome) {
+  if (shot.introduction->settled && !shot.reached_point) return;
   ledger_.repeat(outcome, to_hex(shot.target->point.relay.bytes));
-  if (was_refused_by_guard(shot, outcome)) ledger_.count_refused_repeat();
+  if (is_held_back(shot)) ledger_.count_refused_repeat();
 }
 
 void Flood::leave(Shot& shot) {
   stop_preparing(shot);
-  shot.introduction = std::make_shared<Introduction>(Introduction{loop_.now()});
-  ++tries_under_way_;
-  shot.hedged = false;
+  shot.introduction = {.sent = loop_.now()};
+  ++under_way_;
   shot.reached_point.reset();
   await_point(shot);
+  shot.review.start(kErrorAfter, [this, &shot] { review(shot); });
   ledger_.open(shot.effort);
 }
 
@@ -268,22 +274,19 @@ void Flood::stop_preparing(Shot& shot) {
 void Flood::settle(Shot& shot, Outcome outcome) {
   shot.limit.stop();
   shot.due.stop();
+  shot.review.stop();
   if (shot.reached_point) ledger_.time_from_point(outcome, loop_.now() - *shot.reached_point);
-  const auto introduction = std::exchange(shot.introduction, nullptr);
-  const Duration wait = loop_.now() - introduction->sent;
-  const bool answered = outcome == Outcome::kServed || outcome == Outcome::kBusy;
-  --tries_under_way_;
-  const bool others_go_on = --introduction->tries_under_way > 0;
-  if (introduction->settled || (others_go_on && !answered)) {
-    // So a hedge hides no try that would by itself have unbalanced the ledger.
-    if (!answered || wait > Ledger::kLongestWait) count_repeat(shot, outcome);
-    return;
+  turn_away(shot);
+  if (!shot.introduction->settled) {
+    if (outcome == Outcome::kSilent && !shot.introducer->has_left()) ledger_.count_unsent();
+    ledger_.close(outcome, shot.effort > 0, loop_.now() - shot.introduction->sent);
+  } else if (outcome == Outcome::kServed || outcome == Outcome::kBusy) {
+    ledger_.count_answer_afterwards();
+  } else {
+    count_repeat(shot, outcome);
   }
-  introduction->settled = true;
-  if (was_refused_by_guard(shot, outcome)) ledger_.count_refused_by_guard();
-  if (outcome == Outcome::kSilent && !shot.reached_point && !shot.introducer->has_left())
-    ledger_.count_unsent();
-  ledger_.close(outcome, shot.effort > 0, wait);
+  shot.introduction.reset();
+  --under_way_;
 }
 
 void Flood::finish(Shot& shot, Outcome outcome) {

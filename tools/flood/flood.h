@@ -18,8 +18,8 @@ bool is_test_network(const NetworkFile& network);
 // without opening a stream. After busy, the rendezvous is kept for a later introduction.
 //
 // After any other setback it does as a client would, and tries again on new circuits, at another
-// point if this one has failed. The ledger counts those repeats apart. It also hedges a try that is
-// overdue, but unlike a client it follows every try to its end.
+// point if this one has failed. The ledger counts those repeats apart. One that has not left when a
+// visit would be told `overloaded` has that outcome, but its tries go on, as an attacker's would.
 class Flood {
  public:
   struct Options {
@@ -63,26 +63,27 @@ class Flood {
   struct Introduction {
     Time sent;
     int repeats = 0;
-    int tries_under_way = 1;
+    // Any of its earlier tries.
+    bool has_left = false;
+    // It has had its outcome, and only a point's promise to a try that goes on is left to judge.
     bool settled = false;
   };
   // One try, and then its repeats.
   struct Shot {
     Shot(Scheduler& scheduler, std::shared_ptr<Target> aim)
-        : target(std::move(aim)), limit(scheduler), due(scheduler) {}
+        : target(std::move(aim)), limit(scheduler), due(scheduler), review(scheduler) {}
     std::shared_ptr<Target> target;
     Origin* origin = nullptr;
     std::unique_ptr<Introducer> introducer;
     puzzle::Effort effort = 0;
-    // Set while it is owed an outcome.
-    std::shared_ptr<Introduction> introduction;
-    // Another has started beside it, and makes any repeats.
-    bool hedged = false;
+    // Set until its last try has ended.
+    std::optional<Introduction> introduction;
     bool preparing = false;
     // When the point said that it held this try.
     std::optional<Time> reached_point;
     Timer limit;
     Timer due;
+    Timer review;
   };
 
   Colour colour() const { return other(colour_of(options_.service)); }
@@ -95,10 +96,10 @@ class Flood {
   void introduce(Shot& shot);
   void await_point(Shot& shot);
   void await_reply(Shot& shot);
-  bool may_try_again(const Shot& shot) const;
-  void hedge(Shot& shot);
+  bool is_held_back(const Shot& shot) const;
+  void turn_away(Shot& shot);
+  void review(Shot& shot);
   void count_repeat(const Shot& shot, Outcome outcome);
-  bool was_refused_by_guard(const Shot& shot, Outcome outcome) const;
   void note_failure(Target& target) const;
   void fail(Shot& shot, Setback setback);
   void repeat_or_finish(Shot& shot, Outcome outcome);
@@ -124,7 +125,7 @@ class Flood {
   Ledger ledger_;
   std::optional<Time> began_;
   std::uint64_t fired_ = 0;
-  std::size_t tries_under_way_ = 0;
+  std::size_t under_way_ = 0;
   std::size_t turn_ = 0;
   std::size_t solving_ = 0;
   Timer tick_{loop_};

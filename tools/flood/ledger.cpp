@@ -21,6 +21,7 @@ void Ledger::close(Outcome outcome, bool paid, Duration wait) {
   if (paid && outcome == Outcome::kServed) ++paid_served_;
   waits_.push_back(wait);
   longest_ = std::max(longest_, wait);
+  if (outcome == Outcome::kOverloaded) longest_refusal_ = std::max(longest_refusal_, wait);
 }
 
 void Ledger::time_from_point(Outcome outcome, Duration wait) {
@@ -29,10 +30,8 @@ void Ledger::time_from_point(Outcome outcome, Duration wait) {
 }
 
 bool Ledger::balanced() const {
-  const bool hedge_hid_one =
-      repeats(Outcome::kSilent) + repeats(Outcome::kServed) + repeats(Outcome::kBusy) > 0;
   return sent_ > 0 && sent_ == count(Outcome::kServed) + count(Outcome::kBusy) && surplus_ == 0 &&
-         longest_ <= kLongestWait && !hedge_hid_one;
+         longest_ <= kLongestWait;
 }
 
 Json Ledger::summary() const {
@@ -50,10 +49,12 @@ Json Ledger::summary() const {
           {"refused", count(Outcome::kRefused)},
           {"lost", count(Outcome::kPointUnreached) + count(Outcome::kPointLost) +
                        count(Outcome::kRendezvousLost)},
+          {"overloaded", count(Outcome::kOverloaded)},
+          {"longest_refusal_s", in_seconds(longest_refusal_)},
+          {"answered_afterwards", answers_afterwards_},
           {"silent", count(Outcome::kSilent)},
           {"silent_at_point", silent_at_point_},
           {"unsent", unsent_},
-          {"refused_by_guards", refused_by_guards_},
           {"repeats_refused_by_guards", refused_repeats_},
           {"longest_from_point_s", in_seconds(longest_from_point_)},
           {"repeated",
@@ -63,9 +64,7 @@ Json Ledger::summary() const {
             {"point_unreached", repeats(Outcome::kPointUnreached)},
             {"point_lost", repeats(Outcome::kPointLost)},
             {"rendezvous_lost", repeats(Outcome::kRendezvousLost)},
-            {"silent", repeats(Outcome::kSilent)},
-            {"late", repeats(Outcome::kServed) + repeats(Outcome::kBusy)}}},
-          {"hedges", hedges_},
+            {"silent", repeats(Outcome::kSilent)}}},
           {"repeated_by_point", repeats_by_point_},
           {"surplus", surplus_},
           {"paid", paid_},

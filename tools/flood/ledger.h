@@ -26,6 +26,8 @@ enum class Outcome : std::uint8_t {
   kPointLost,
   // The circuit to the rendezvous could not be built, or closed.
   kRendezvousLost,
+  // No try had left, and by its guard's own word that had no room.
+  kOverloaded,
   kSilent,
   kMaxValue = kSilent,
 };
@@ -34,25 +36,25 @@ enum class Outcome : std::uint8_t {
 class Ledger {
  public:
   static constexpr Duration kLongestWait = 10s;
+  static constexpr Duration kLatestRefusal = 9s;
 
   void open(unsigned effort);
-  void count_hedge() { ++hedges_; }
-  // A try at that point ended so, and another gives the introduction its outcome. One that was
-  // served or told busy is counted only if that was late.
+  // A try at that point ended so, and another gives the introduction its outcome.
   void repeat(Outcome outcome, const std::string& point);
   // The wait counts from the first try.
   void close(Outcome outcome, bool paid, Duration wait);
   // A silent one, whose circuits were never built.
   void count_unsent() { ++unsent_; }
-  // A lost one, or a repeat, that no point held, behind a guard that was refusing or late.
-  void count_refused_by_guard() { ++refused_by_guards_; }
+  // A repeat of one that had not left, behind a guard that said that it had no room.
   void count_refused_repeat() { ++refused_repeats_; }
+  // An overloaded or silent one has gone on, and been served or told busy.
+  void count_answer_afterwards() { ++answers_afterwards_; }
   // A reply to an introduction that already had its outcome.
   void count_surplus() { ++surplus_; }
   // A try has ended, that long after the point said that it held it.
   void time_from_point(Outcome outcome, Duration wait);
 
-  // Every one was served or told busy, once and within kLongestWait, and no try was silent or late.
+  // Every one was served or told busy, once and within kLongestWait.
   bool balanced() const;
   Json summary() const;
 
@@ -64,11 +66,10 @@ class Ledger {
   }
 
   std::uint64_t sent_ = 0;
-  std::uint64_t hedges_ = 0;
   std::uint64_t surplus_ = 0;
   std::uint64_t silent_at_point_ = 0;
   std::uint64_t unsent_ = 0;
-  std::uint64_t refused_by_guards_ = 0;
+  std::uint64_t answers_afterwards_ = 0;
   std::uint64_t refused_repeats_ = 0;
   std::uint64_t paid_ = 0;
   std::uint64_t paid_served_ = 0;
@@ -78,6 +79,7 @@ class Ledger {
   std::map<std::string, std::uint64_t> repeats_by_point_;
   std::vector<Duration> waits_;
   Duration longest_{};
+  Duration longest_refusal_{};
   Duration longest_from_point_{};
 };
 

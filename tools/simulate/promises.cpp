@@ -17,6 +17,8 @@ constexpr Duration kFairChance = 5s;
 // From the last fault until an arc that can recover must have.
 constexpr Duration kOwedAfter = 30s;
 constexpr double kLongestFromPoint = 9.5;
+constexpr double kLongestIntroduction = 10;
+constexpr double kLatestRefusal = 9;
 // Requests a second, over this long before a visit and during it, below which a host is idle.
 constexpr double kIdleHost = 5;
 constexpr Duration kLoadMemory = 10s;
@@ -219,8 +221,6 @@ bool is_calm(const Scenario& scenario, const Traffic& flood) {
   });
 }
 
-// Every introduction that a point holds ends soon, and once. With no fault about, it ends served
-// or busy.
 Finding check_replies(const Cast& cast) {
   Finding finding;
   for (const Member& member : cast.members) {
@@ -234,16 +234,8 @@ Finding check_replies(const Cast& cast) {
         continue;
       }
       finding.judge("", ledger.at("sent"));
-      if (ledger.at("surplus") > 0) broken("some were answered twice");
-      if (ledger.at("silent_at_point") > 0 ||
-          ledger.at("longest_from_point_s") > kLongestFromPoint) {
-        broken("some that a point held were not answered in time");
-      }
-      const bool repeated =
-          std::ranges::any_of(ledger.at("repeated"), [](const Json& count) { return count > 0; });
-      if (is_calm(cast.scenario, flood) && (repeated || ledger.at("balanced") != true)) {
-        broken("some were neither served nor told busy");
-      }
+      for (const auto& fault : faults_of_flood(ledger, is_calm(cast.scenario, flood)))
+        broken(fault);
     }
   }
   return finding;
@@ -329,6 +321,26 @@ Finding check_errors(const Cast& cast, std::map<std::string, int>& by_error) {
 void check_log_line(const Cast& cast, History& history, std::string_view line) {
   ++history.log_lines;
   if (holds_origin(cast, line)) history.leaks.emplace_back(line);
+}
+
+std::vector<std::string> faults_of_flood(const Json& ledger, bool calm) {
+  const auto count = [&](const char* key) { return ledger.at(key).get<std::uint64_t>(); };
+  std::vector<std::string> faults;
+  if (count("surplus") > 0) faults.emplace_back("some were answered twice");
+  if (count("silent_at_point") > 0 || ledger.at("longest_from_point_s") > kLongestFromPoint)
+    faults.emplace_back("some that a point held were not answered in time");
+  if (ledger.at("longest_refusal_s") > kLatestRefusal)
+    faults.emplace_back("some were turned away late");
+  if (!calm) return faults;
+  std::uint64_t repeats = 0;
+  for (const Json& each : ledger.at("repeated")) repeats += each.get<std::uint64_t>();
+  if (count("sent") == 0 || repeats != count("repeats_refused_by_guards") ||
+      count("served") + count("busy") + count("overloaded") != count("sent")) {
+    faults.emplace_back("some were neither served, told busy nor turned away");
+  }
+  if (ledger.at("wait_s").at("max") > kLongestIntroduction)
+    faults.emplace_back("some were answered late");
+  return faults;
 }
 
 Json check_promises(const Cast& cast) {

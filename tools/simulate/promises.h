@@ -8,6 +8,10 @@ namespace lh::sim {
 // Notes in a relay's history if the line holds the address of a client or a host.
 void check_log_line(const Cast& cast, History& history, std::string_view line);
 
+// What a flood's ledger shows to be wrong. Every introduction that a point holds ends soon, and
+// once. In a `calm` network each is served, told busy, or turned away before it has left, in time.
+std::vector<std::string> faults_of_flood(const Json& ledger, bool calm);
+
 // Judges a run that has ended: for each promise, how many cases were checked and how many broke it.
 Json check_promises(const Cast& cast);
 

@@ -29,7 +29,7 @@ class Flood:
         assert_no_crash(errors, "flood")
         ledger = json.loads(output)
         assert self.process.returncode == (0 if ledger["balanced"] else 1)
-        outcomes = ["served", "busy", "gone", "unheard", "refused", "lost", "silent"]
+        outcomes = ["served", "busy", "gone", "unheard", "refused", "lost", "overloaded", "silent"]
         assert ledger["sent"] == sum(ledger[outcome] for outcome in outcomes)
         return ledger
 

@@ -142,6 +142,7 @@ DEATH = event("death", 90, addresses=[MORTAL])
 TWIN = answer(2) | {"digest": "x"}
 LINGERED = {"end": ORIGIN + 140}
 FLOOD = good_record()["flood"]["answer"]
+TURNED_AWAY = FLOOD | {"busy": 3, "overloaded": 2, "longest_refusal_s": 7.9, "balanced": False}
 OVERDUE = {"longest_from_point_s": 9.6}
 STRANGERS = answer(1) | {"acknowledged_by": list("abcde")}
 LATE_CUT = event("cut", 64, 66, machines=[0, 1, 2], step=-1)
@@ -189,6 +190,9 @@ PLANTED = [
     ("answered_once silent", {"flood": {"answer": FLOOD | {"busy": 4, "silent": 1}}}),
     ("answered_once late", {"flood": {"answer": FLOOD | {"wait_s": {"max": 12.1}}}}),
     ("answered_once late_from_point", {"flood": {"answer": FLOOD | OVERDUE}}),
+    ("answered_once silent", {"flood": {"answer": TURNED_AWAY | {"overloaded": 1, "silent": 1}}}),
+    ("answered_once late_refusal", {"flood": {"answer": TURNED_AWAY | {"longest_refusal_s": 9.1}}}),
+    ("busy_not_silent not_told_busy", {"flood": {"answer": TURNED_AWAY}}),
     ("answered_once answered_twice", {"flood": {"answer": FLOOD | {"surplus": 1}}}),
     ("busy_not_silent not_told_busy", {"flood": {"answer": FLOOD | {"balanced": False}}}),
     ("busy_not_silent not_told_busy", {"flood": {"answer": FLOOD | {"repeated": {"gone": 1}}}}),
