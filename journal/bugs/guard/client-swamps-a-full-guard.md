@@ -44,3 +44,5 @@ So needless resumes are not the cause, and to undo either of those two fixes doe
 Neither gain was kept. A thin line is strained for good, and its sessions would never resume. A longer queue at every limited relay bears on floods, and on when a host leaves its guard, and neither was tried.
 
 **It has nearly gone,** by a change that we did not trace. At 35b04fb5 three sets of 16 seeds served 109, 114 and 115, and a later build 113, 116 and 107. The test's own seeds give 111, so it still expects to fall short of 112, though any change of timing may flip that. Its floor is now 100, from 70.
+
+**It went with [the pacer](../../fork-pacer.md),** which serves 141. The test is now `LimitedGuard.VisitsBesideUploadsGetTheirShareOfItsRoom`, and asks for 112.
