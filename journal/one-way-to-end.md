@@ -30,4 +30,4 @@ A lease is renewed only for a minute after it was last asked for, so bytes that 
 - A revocation, on purpose: once it is confirmed, no byte of that client may reach the backend.
 - The memory budget.
 - A daemon's exit. A host that stops first waits for its backends to read, until its drain's deadline.
-- The [removal](bugs/service/removal-drops-held-bytes.md) of a private service that could no longer hear of a revocation.
+- The [removal](bugs/service/removal-drops-held-bytes.md) of a service that could no longer hear of a revocation.

@@ -69,7 +69,7 @@ class Engine {
   // Null, and nothing, if there is no host.
   Json host_status();
   void drain_host();
-  std::unique_ptr<Pipe> take_visitor(const Served& served, const std::optional<DhPublic>& client);
+  std::unique_ptr<Pipe> take_visitor(Listener& listener, const std::optional<DhPublic>& client);
   void remove_if_closed(const std::string& name);
   void place_call(const Destination& destination, Dialling& dialling);
   void end_dial(const Stream& stream);

@@ -29,8 +29,8 @@ void Engine::prepare(const ServiceConfig& config, const DiskDone& done) {
 void Engine::listen(ServiceConfig config, std::uint16_t port,
                     const std::shared_ptr<Listener>& listener) {
   const std::string name = config.name;
-  config.ports[port].built_in = [this, name](const auto& /*alias*/, const auto& client) {
-    return take_visitor(services_.at(name), client);
+  config.ports[port].built_in = [this, listener](const auto& /*alias*/, const auto& client) {
+    return take_visitor(*listener, client);
   };
   config.ports[port].backlog_left = [listener] { return listener->backlog_left(); };
   const Identity& identity = host().add(config).identity();
@@ -44,12 +44,14 @@ void Engine::listen(ServiceConfig config, std::uint16_t port,
   served.use = {nullptr, [hub = hub_, unused](void* /*none*/) { hub->post(unused); }};
 }
 
-std::unique_ptr<Pipe> Engine::take_visitor(const Served& served,
+std::unique_ptr<Pipe> Engine::take_visitor(Listener& listener,
                                            const std::optional<DhPublic>& client) {
   const auto stream = std::make_shared<Stream>(hub_, client);
-  auto pipe = stream->open_pipe(loop_, 0, served.use);
-  if (served.listener && served.listener->offer(stream)) return pipe;
-  if (served.listener) return nullptr;
+  // A visitor may outlast its service, whose name another listener may have by now.
+  const auto served = services_.find(listener.name());
+  const bool is_open = served != services_.end() && served->second.listener.get() == &listener;
+  auto pipe = stream->open_pipe(loop_, 0, is_open ? served->second.use : nullptr);
+  if (is_open) return listener.offer(stream) ? std::move(pipe) : nullptr;
   // It was promised before the listener closed, and has nothing to wait for.
   stream->reset();
   return pipe;

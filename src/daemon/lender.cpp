@@ -118,7 +118,6 @@ void Lender::answer_successors(const Reply& borrower) {
     if (!name || !supersedes(later, access_to(host_, *name))) return;
     log::info(
         "a newer process has later keys for a service, or has made it private, so that ends here");
-    host_.bar_all(*name);
     on_superseded(*name);
   });
   handle("clients", {"address", "keys"}, [this](const Json& news) {
@@ -136,7 +135,6 @@ void Lender::answer_successors(const Reply& borrower) {
     const auto name = name_at(host_, news.at("address"));
     if (!name) return;
     log::info("a newer process has removed a service, so that ends here");
-    if (host_.require(*name).sessions().is_private()) host_.bar_all(*name);
     on_superseded(*name);
   });
   for (const char* command : {"sleep", "wake", "network-changed"})

@@ -224,6 +224,7 @@ void HostControl::end(const std::string& name, std::string_view error, std::stri
 void HostControl::end_superseded(const std::string& name, PollPauses pauses) {
   Service* service = host_.find(name);
   if (service == nullptr) return;
+  host_.bar_all(name);
   // The others must hear that it is leaving, or `revoke` would wait for its answer in vain.
   if (!service->handed_over()) {
     Timer& again = ending_.try_emplace(name, loop_).first->second;

@@ -24,7 +24,7 @@ class HostControl {
 
   // Answers the `add` that waits for this service. False if its address is yet to be printed.
   bool reached(const std::string& name);
-  // Removes the service of that name, if there is one, once it has told its other instances.
+  // Resets the streams of the service of that name, if there is one.
   void end_superseded(const std::string& name, PollPauses pauses = {});
   bool is_ephemeral(const std::string& name) const;
   // The services that were added to last, for the process that replaces this one to `inherit`.

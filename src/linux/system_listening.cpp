@@ -88,13 +88,13 @@ bool has_file(const inet_diag_msg& connection) {
   return connection.idiag_state != TCP_LISTEN && connection.idiag_inode != 0;
 }
 
-// Whether a process holds open a connection that was accepted at that port. One that its peer has
-// half-closed may still be getting its answer. Also if the kernel does not say.
-bool may_serve_anyone(const FileDescriptor& kernel, std::uint8_t family, std::uint16_t port) {
+// Whether a socket at that port, in one of those states, passes that test. Also if the kernel does
+// not say.
+bool may_have_socket(const FileDescriptor& kernel, std::uint8_t family, std::uint16_t port,
+                     std::uint32_t states, const std::function<bool(const inet_diag_msg&)>& test) {
   Question request = question(family);
   request.header.nlmsg_flags |= NLM_F_DUMP;
-  request.body.idiag_states = (1U << TCP_ESTABLISHED) | (1U << TCP_FIN_WAIT1) |
-                              (1U << TCP_FIN_WAIT2) | (1U << TCP_CLOSE_WAIT);
+  request.body.idiag_states = states;
   request.body.id.idiag_sport = htons(port);
   send(kernel.get(), &request, sizeof request, 0);
   ByteArray<8192> block{};
@@ -103,11 +103,19 @@ bool may_serve_anyone(const FileDescriptor& kernel, std::uint8_t family, std::ui
       Answer one{};
       std::memcpy(&one, rest.data(), std::min(sizeof one, rest.size()));
       if (one.header.nlmsg_type != SOCK_DIAG_BY_FAMILY) return one.header.nlmsg_type != NLMSG_DONE;
-      if (has_file(one.body)) return true;
+      if (test(one.body)) return true;
       rest = rest.subspan(std::min<std::size_t>(NLMSG_ALIGN(one.header.nlmsg_len), rest.size()));
     }
   }
   return true;
+}
+
+// Whether a process holds open a connection that was accepted at that port. One that its peer has
+// half-closed may still be getting its answer.
+bool may_serve_anyone(const FileDescriptor& kernel, std::uint8_t family, std::uint16_t port) {
+  constexpr std::uint32_t kOpen = (1U << TCP_ESTABLISHED) | (1U << TCP_FIN_WAIT1) |
+                                  (1U << TCP_FIN_WAIT2) | (1U << TCP_CLOSE_WAIT);
+  return may_have_socket(kernel, family, port, kOpen, has_file);
 }
 
 // The kernel forgets whose a closed socket was as soon as its FIN is acknowledged. This drops every
@@ -215,6 +223,15 @@ std::size_t unattended_callers_at(FileDescriptor diagnostics, const Endpoint& ad
   const bool serves = may_serve_anyone(diagnostics, AF_INET, address.port) ||
                       may_serve_anyone(diagnostics, AF_INET6, address.port);
   return serves ? 0 : listener->idiag_rqueue;
+}
+
+bool may_have_idle_listener(FileDescriptor diagnostics, const Endpoint& address) {
+  const auto first = find_socket(diagnostics.get(), address, {});
+  if (!first) return true;
+  const auto is_idle = [&](const inet_diag_msg& other) {
+    return other.idiag_rqueue == 0 && std::ranges::equal(other.id.idiag_src, first->id.idiag_src);
+  };
+  return may_have_socket(diagnostics, first->idiag_family, address.port, 1U << TCP_LISTEN, is_idle);
 }
 
 bool is_backlog_full(int diagnostics, const Endpoint& address, const Endpoint& caller) {

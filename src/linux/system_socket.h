@@ -31,6 +31,8 @@ bool is_listening(int diagnostics, const Endpoint& address);
 std::optional<std::size_t> backlog_limit(int diagnostics, const Endpoint& address);
 // As Loop::unattended_callers. It may leave that socket unfit for another question.
 std::size_t unattended_callers_at(FileDescriptor diagnostics, const Endpoint& address);
+// Likewise: whether one of the listeners that share that address has no caller waiting.
+bool may_have_idle_listener(FileDescriptor diagnostics, const Endpoint& address);
 // Whether the listener that would get that caller has no room for it. Each of several listeners on
 // one port has a backlog of its own, and the caller's address and port choose among them.
 bool is_backlog_full(int diagnostics, const Endpoint& address, const Endpoint& caller);

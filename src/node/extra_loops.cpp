@@ -95,7 +95,14 @@ void ExtraLoops::share_pins() {
 void ExtraLoops::follow(const std::string& name) {
   const Service* service = first_.find(name);
   if (service == nullptr || service->is_superseded() || first_.config_of(name).clients) {
-    if (carried_.erase(name) > 0) each([&](Node& node) { node.host()->remove(name); });
+    const bool was_carried = carried_.erase(name) > 0;
+    // These loops have served it only while it was public.
+    const bool is_private = service != nullptr && first_.config_of(name).clients;
+    if (!was_carried && !(is_private && started_)) return;
+    each([&](Node& node) {
+      node.host()->remove(name);
+      if (is_private) node.host()->bar_leftovers(service->key());
+    });
     return;
   }
   if (!may_spread(first_.config_of(name))) {

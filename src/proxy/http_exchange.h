@@ -33,9 +33,6 @@ class HttpExchange final : public Pipe {
   void when_writable(Task task) override { application_->when_writable(std::move(task)); }
   void shut_down_writing() override;
   void when_reset(Task task) override;
-  void reset_once_closed() override {
-    if (output_ == Output::kOpen) application_->reset_once_closed();
-  }
   void finish() override;
   Delivery delivery() const override;
   bool is_sending() const override { return application_ && application_->is_sending(); }

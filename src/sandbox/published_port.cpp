@@ -126,7 +126,10 @@ void PublishedPort::follow() {
 
 // The host cannot see this, since its connections have been accepted here.
 void PublishedPort::look_at_backlog() {
-  unattended_ = unattended_callers_at(FileDescriptor(enclosure_.open_diagnostics()), inside_);
+  const auto kernel = [this] { return FileDescriptor(enclosure_.open_diagnostics()); };
+  unattended_ = unattended_callers_at(kernel(), inside_);
+  // Another worker may be well, and would have no way to show it once the port was closed.
+  if (unattended_ > 0 && may_have_idle_listener(kernel(), inside_)) unattended_ = 0;
   const bool had_hung = deaf_.has_hung();
   deaf_.note(loop_.now(), unattended_ > 0 && !is_any_attended() ? unattended_ : 0, joined_);
   if (deaf_.has_hung() && !had_hung) {

@@ -353,6 +353,7 @@ void Host::apply(Entry& entry, const Identity& identity) {
     on_service_changed(name);
     on_reachable(name, key);
   };
+  on_service_changed(entry.config.name);
 }
 
 void Host::allow(const std::string& name, const NamedClient& client, const Allowed& done) {
@@ -447,6 +448,7 @@ void Host::drain(Duration longest, const Task& done) {
 
 void Host::await_drained(Time deadline, const Task& done) {
   drain_.start(kDrainPoll, [this, deadline, done] {
+    if (loop_commons()->lent) commons_.leftovers.clear();
     const auto is_needed = [](const auto& named) {
       return named.second.service->has_visitors() || !named.second.service->handed_over();
     };

@@ -66,6 +66,10 @@ class Host {
   }
   // Resets its streams, behind the bytes that had arrived. False if there is none of that name.
   bool remove(const std::string& name);
+  // Drops what a removed service with that key has left for its backends.
+  void bar_leftovers(const ServiceKey& key) {
+    commons_.leftovers.set_clients(key, Readers(std::in_place));
+  }
   // See Sessions::bar_all.
   void bar_all(const std::string& name) {
     require(name).sessions().bar_all();

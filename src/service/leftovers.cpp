@@ -3,7 +3,7 @@
 namespace lh {
 
 void Leftovers::take(const ServiceKey& service, std::shared_ptr<StreamGate> gate,
-                     std::shared_ptr<Sessions> sessions, bool has_list) {
+                     std::shared_ptr<Sessions> sessions) {
   if (sessions->size() == 0) return;
   const auto place = held_.emplace(service, loop_);
   const Task end = [this, place] {
@@ -15,8 +15,8 @@ void Leftovers::take(const ServiceKey& service, std::shared_ptr<StreamGate> gate
   held.sessions->on_empty = end;
   held.sessions->leave_service();
   held.gate->on_stuck = end;
-  // The process that takes this one's place may revoke a client, and no word of that comes here.
-  held.gate->open_by([this, has_list] { return !has_list || !loops_.lent; });
+  // The process that takes this one's place may shut a client out, and no word of that comes here.
+  held.gate->open_by([this] { return !loops_.lent; });
 }
 
 void Leftovers::set_clients(const ServiceKey& service, const Readers& clients) {

@@ -11,11 +11,13 @@ class Leftovers {
  public:
   Leftovers(Loop& loop, const LoopCommons& loops) : loop_(loop), loops_(loops) {}
 
-  // `sessions` pass through `gate`. If they admit by a list, its revocations still apply to them.
+  // `sessions` pass through `gate`.
   void take(const ServiceKey& service, std::shared_ptr<StreamGate> gate,
-            std::shared_ptr<Sessions> sessions, bool has_list);
+            std::shared_ptr<Sessions> sessions);
   // For a service that has been started again: see Sessions::set_clients.
   void set_clients(const ServiceKey& service, const Readers& clients);
+  // Resets their backends, which discards what the kernel still has for them too.
+  void clear() { held_.clear(); }
   bool empty() const { return held_.empty(); }
 
  private:

@@ -104,10 +104,9 @@ void Service::shut() {
 
 void Service::end() {
   points_.withdraw();
-  const bool has_list = membership_.record().has_list();
   // Another host may have revoked a client, or may do so, and nothing would be left to ask it.
-  if (has_list && membership_.has_other_hosts()) return;
-  commons_.leftovers.take(key(), gate_, shared_sessions_, has_list);
+  if (membership_.record().has_list() && membership_.has_other_hosts()) return;
+  commons_.leftovers.take(key(), gate_, shared_sessions_);
 }
 
 void Service::hold_back(bool held) {

@@ -6,9 +6,6 @@ namespace {
 // Otherwise the kernel takes megabytes for a stalled reader, which then looks like a fast one.
 constexpr std::size_t kMostUnsent = 256 << 10;
 
-// Only a probe can tell a closed TCP socket from one that has ended and still reads.
-constexpr std::chrono::seconds kProbeGap{40};
-
 class SocketPipe final : public Pipe {
  public:
   explicit SocketPipe(std::unique_ptr<Socket> socket) : socket_(std::move(socket)) {
@@ -22,10 +19,7 @@ class SocketPipe final : public Pipe {
   Transfer write(ByteSpan bytes) override { return socket_->write(bytes); }
   void when_readable(Task task) override { socket_->when_readable(std::move(task)); }
   void when_writable(Task task) override { socket_->when_writable(std::move(task)); }
-  void shut_down_writing() override {
-    has_ended_ = true;
-    socket_->shut_down_writing();
-  }
+  void shut_down_writing() override { socket_->shut_down_writing(); }
   void finish() override { socket_->reset_on_close(false); }
   Delivery delivery() const override { return socket_->delivery(); }
   bool is_sending() const override { return socket_->is_sending(); }
@@ -34,23 +28,13 @@ class SocketPipe final : public Pipe {
   Unread left_unread() override { return socket_->left_unread(); }
 
   void when_reset(Task task) override {
-    on_reset_ = std::move(task);
-    socket_->when_broken([this] {
-      if (socket_->was_reset()) on_reset_();
-    });
-  }
-  void reset_once_closed() override {
-    if (has_ended_) return;
-    socket_->keep_alive(kProbeGap);
-    socket_->when_broken([this] {
-      if (!has_ended_ || socket_->was_reset()) on_reset_();
+    socket_->when_broken([this, task = std::move(task)] {
+      if (socket_->was_reset()) task();
     });
   }
 
  private:
   std::unique_ptr<Socket> socket_;
-  Callback<> on_reset_;
-  bool has_ended_ = false;
 };
 
 }  // namespace

@@ -63,9 +63,6 @@ class Pipe : public StreamSide {
   // Once the application has reset it, even with data unread. Never after a clean close. A
   // filter also calls it inside `shut_down_writing`, if the end has cut a message short.
   virtual void when_reset(Task task) = 0;
-  // Its end has been read, and passed on behind all its bytes. If its application has closed, and
-  // not just ended, or does so later, that now counts as a reset.
-  virtual void reset_once_closed() {}
   // For when its stream is cut: whether it has every receipt that it wants, and awaits no more
   // bytes.
   virtual bool misses_nothing() { return false; }

@@ -10,9 +10,6 @@ constexpr Duration kLongestPause = 32s;
 constexpr int kFlowPerPause = 16;
 // More than the handshakes of TLS, HTTP/2 or ssh make.
 constexpr std::uint8_t kConversation = 16;
-// From an application's end until its stream is given up, if it has closed too. By then the host
-// has dialled its backend, and will deliver the request whether or not a reset follows.
-constexpr Duration kKeptForNobody = 1min;
 
 }  // namespace
 
@@ -25,8 +22,7 @@ Stream::Stream(wire::StreamId id, Owner& owner, Scheduler& scheduler, Line& line
       inbox_(budget, [this] { reset(); }),
       splice_(
           scheduler, [this] { want_delivery(); },
-          of_host() ? Splice::KeepsEnd(kFar) : std::nullopt),
-      letting_go_(scheduler) {
+          of_host() ? Splice::KeepsEnd(kFar) : std::nullopt) {
   splice_.attach(kFar, *this);
 }
 
@@ -320,11 +316,6 @@ void Stream::ask(std::uint64_t offset) {
 void Stream::shut_down_writing() {
   volunteer_receipt();
   line_.send(wire::frame::Fin{id_, our_question_ > splice_.passed(kNear)});
-  // A host of 0.4.1 drops what a reset overtakes.
-  if (of_host() || line_.is_legacy() || !expects_data()) return;
-  letting_go_.start(kKeptForNobody, [this] {
-    if (!splice_.is_broken(kNear)) pipe_->reset_once_closed();
-  });
 }
 
 Delivery Stream::delivery() const { return delivery_of(heard_.up_to(our_question_)); }

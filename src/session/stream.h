@@ -113,7 +113,6 @@ class Stream final : private StreamSide {
   std::unique_ptr<ReadAhead> ahead_;
   Inbox inbox_;
   Splice splice_;
-  Timer letting_go_;
   // Early bytes that found no room. They have had their credit.
   Bytes unsent_;
   std::size_t credit_ = kBaseWindow;

@@ -7,6 +7,7 @@
 **Cause.** `PublishedPort::admit` accepts every caller at once, so the backlog that the host watches is always empty. `HostPipe::read` takes bytes whether or not the server reads, and the host counts that as the server's reading.
 
 **Fix, for a server with no `--health`.** `run` watches the backlog inside by the host's own rule, and stops listening outside while the server is deaf. The host then says "is down": after 64 s, in the finder's script.
+A model tester showed that one stuck `SO_REUSEPORT` worker and a quiet minute then closed the port for good. So every listener at that address must have a caller waiting.
 
 **Open, for uploads.** The host cannot tell `run`'s reading from the server's. `run` could leave each burst in the socket until the server has read its start. That was not built: it would add a poll to every request, and would stall a server that waits for more before it reads any.
 

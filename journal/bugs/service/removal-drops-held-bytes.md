@@ -7,9 +7,17 @@
 **Cause.** A host that stops waits for its backends to read, until its drain's deadline. A removal does not. See [how a session ends](../../one-way-to-end.md).
 
 **Fix.** A service that ends hands its sessions to the host's `Leftovers`. They say goodbye at once, and each lasts until its backends have read or closed. A host that stops waits for them too.
-The same now holds where a `reload` brings later keys, and for a public service in a process that a `restart` has left draining.
+The same now holds where a `reload` brings later keys.
 
 A revocation still wins. If the service is added again, its list applies to the leftovers.
+
+A model tester found three faults in the first version, each from a leftover that had lost sight of its owner:
+
+| Fault | Now |
+|---|---|
+| A further loop takes a service that becomes private for a removed public one, so strangers' uploads went on | Its leftovers there are barred |
+| After a `restart`, a shut gate did not stop the 256 KiB that were in the kernel, though their client had been revoked | A process that is replaced drops its leftovers |
+| A waiting visitor was offered to a library's listener that had gone, which stopped the node | It is reset |
 
 | Option | Why not |
 |---|---|
@@ -18,7 +26,7 @@ A revocation still wins. If the service is added again, its list applies to the 
 
 These were reasoned, and not built.
 
-**What is left, on purpose.** A service with a list of clients still drops the bytes if it has other hosts, or if its process has been replaced. Nothing would be left to hear of a revocation there,
+**What is left, on purpose.** The bytes are still dropped if the service has a list of clients and other hosts, and for any service once its process has been replaced. Nothing would be left to hear of a revocation there,
 and an operator whose `revoke` was unconfirmed may remove the service for that very reason.
 
 **Test.** `test_removal.py`.

@@ -1,9 +1,12 @@
 """A host judges a backend whose workers are behind a second port, or behind `run --publish`."""
 
+import socket
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
+import pytest
 from harness import SocksError, echo, eventually, read_exactly, run, wrong_by
 from harness.enclosed import Talk, python
 from harness.replicas import service_of
@@ -19,6 +22,13 @@ ONE_WORKER = """
             stream.sendall(b"HTTP/1.0 200 OK\\r\\n\\r\\n")
             while endless:
                 stream.sendall(bytes(1 << 16))
+"""
+HALF_STUCK = """
+    import socket, sys
+    workers = [socket.create_server(("127.0.0.1", 8080), reuse_port=True) for _ in range(2)]
+    print("listening")
+    while True:
+        workers[int(sys.argv[1])].accept()[0].close()
 """
 WEB_SERVER = """
     import http.server, os, signal, threading
@@ -93,6 +103,24 @@ def test_a_frozen_published_server_is_found_with_no_health_check(lab, network, c
     lab.enter_context(client.connect(host.address)).sendall(b"GET / HTTP/1.1\r\n\r\n")
     eventually(lambda: service_of(host).get("unwell"))
     host.kill()
+
+
+@pytest.mark.parametrize("well", [0, 1])
+def test_one_stuck_worker_closes_no_published_port(lab, client, well):
+    hurried = wrong_by(0) | {"FAKETIME": "+0 x10", "FAKETIME_DONT_FAKE_MONOTONIC": "0"}
+    target = "127.0.0.1", lab.port()
+    words = [f"--publish=8080=127.0.0.1:{target[1]}", "--", *python(HALF_STUCK, well)]
+    server = Talk(lab, client, *words, prefix=["env", *map("=".join, hurried.items())])
+    assert server.hear() == "listening"
+
+    def visit():
+        with suppress(ConnectionRefusedError):
+            return lab.enter_context(socket.create_connection(target))
+
+    eventually(visit)
+    assert all(visit() for _ in range(20))
+    time.sleep(10)
+    assert visit()
 
 
 def test_a_hang_is_found_beside_another_ports_busy_server(lab, network, client):

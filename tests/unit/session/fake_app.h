@@ -33,8 +33,6 @@ class App {
   bool remote = false;
   // Its crash drops what the session has not read, as the library's reset does.
   bool is_spent = false;
-  // After its end it has closed, which only a probe shows.
-  bool has_left = false;
   // What its kernel has acknowledged. No event tells of a change.
   Delivery delivery = Delivery::kDone;
   // It has been given more than it has read.
@@ -89,9 +87,6 @@ class App {
     void when_readable(Task task) override { app.readable_ = std::move(task); }
     void when_writable(Task task) override { app.writable_ = std::move(task); }
     void when_reset(Task task) override { app.reset_ = std::move(task); }
-    void reset_once_closed() override {
-      if (app.has_left) app.crash();
-    }
     void shut_down_writing() override { app.take_end(); }
     Delivery delivery() const override { return app.delivery; }
     bool wants_receipt() const override { return app.wants_receipt; }

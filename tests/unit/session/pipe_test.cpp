@@ -87,32 +87,6 @@ TEST_F(SocketPipe, NoticingAResetLeavesTheErrorForTheRead) {
   EXPECT_EQ(pipe->read(buffer).status, Transfer::kFailed);
 }
 
-TEST_F(SocketPipe, ACloseCountsAsAResetOnlyOnceThatIsAskedFor) {
-  connect_unix();
-  app.reset();
-  EXPECT_FALSE(reset_reported_within(50ms));
-  bool reported = false;
-  pipe->when_reset([&] { reported = true; });
-  pipe->reset_once_closed();
-  loop.run_ready();
-  EXPECT_TRUE(reported);
-}
-
-TEST_F(SocketPipe, NeitherAnEndNorOurOwnPassesForAClose) {
-  for (const auto connect : {&SocketPipe::connect_tcp, &SocketPipe::connect_unix}) {
-    (this->*connect)();
-    bool reported = false;
-    pipe->when_reset([&] { reported = true; });
-    app->shut_down_writing();
-    pipe->reset_once_closed();
-    loop.run_ready();
-    pipe->shut_down_writing();
-    EXPECT_EQ(app_reads(), Transfer::kEnded);
-    loop.run_ready();
-    EXPECT_FALSE(reported);
-  }
-}
-
 TEST_F(SocketPipe, BytesAreDeliveredOnlyWhenTheOtherSystemHasThem) {
   for (const bool reads : {true, false}) {
     connect_tcp();

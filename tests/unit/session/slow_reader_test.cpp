@@ -55,42 +55,6 @@ TEST_F(OpenQuestion, CanStayOpenBehindAWriterIfTheBackendReadsSeldom) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(confirmed, 100'000U), "confirmed");
 }
 
-// The visitor has written and ended, and the backend hangs.
-struct UnansweredRequest : testing::Test {
-  void send(std::size_t size, bool leaves) {
-    talk.backend.read_only(0);
-    talk.visitor.write(size);
-    talk.visitor.close_writing();
-    talk.visitor.has_left = leaves;
-    world.clock.advance(2min);
-  }
-  void TearDown() override {
-    talk.backend.read_only(kEndless);
-    world.clock.advance(10s);
-    EXPECT_EQ(talk.backend.received, talk.visitor.written);
-    EXPECT_TRUE(talk.backend.saw_end);
-    EXPECT_THAT(world.faults, testing::IsEmpty());
-  }
-
-  World world;
-  Talk& talk = world.open(true);
-};
-
-TEST_F(UnansweredRequest, IsLetGoOnceItsProgramHasClosedAndStillArrives) {
-  send(300'000, true);
-  EXPECT_TRUE(talk.visitor.saw_reset);
-}
-
-TEST_F(UnansweredRequest, IsKeptWhileItsProgramWaits) {
-  send(300'000, false);
-  EXPECT_FALSE(talk.visitor.saw_reset);
-}
-
-TEST_F(UnansweredRequest, IsKeptUntilAllOfItHasLeft) {
-  send(2'000'000, true);
-  EXPECT_FALSE(talk.visitor.saw_reset);
-}
-
 // One side writes, and is reset with that unread: within the reader's window, or far past it.
 struct SlowReader : testing::TestWithParam<std::tuple<bool, std::size_t>> {
   void SetUp() override {
