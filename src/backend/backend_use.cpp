@@ -116,12 +116,11 @@ class BackendUse::Connection final : public Pipe {
     return overtook_ == use_->answers_ && is(State::kAnswering) && seen_ && taken_ == written_;
   }
 
-  // Whether it took a worker between those times, and may still have it.
-  bool may_hold_worker_from(Time first, Time last, bool even_if_quiet) const {
+  // Whether it is a download that began between those times, and waits for its visitor.
+  bool is_held_up_download(Time first, Time last) const {
     const auto is_between = [&](Time time) { return first < time && time <= last; };
-    if (!pipe_ || backend_ended_) return false;
-    const bool held_up = !on_readable_;
-    return is_between(made_) ? held_up || even_if_quiet : held_up && is_between(asked_);
+    return pipe_ && !backend_ended_ && !on_readable_ && sent_ > first &&
+           (is_between(made_) || is_between(asked_));
   }
 
   // With `has_workers`, the program is known to read new requests without one being freed.
@@ -254,12 +253,12 @@ void BackendUse::survey() {
   }
 }
 
-void BackendUse::survey_neighbour(const BackendUse& other, Time probed, bool probe_is_unread) {
+void BackendUse::survey_neighbour(const BackendUse& other, Time probed) {
   const Time last = probed + kDispatch;
   // It has had a worker for a later caller, so those are not what the probe waits for.
   if (&other == this || other.newest_served_ > last) return;
   const auto may_hold = [&](const Connection* it) {
-    return it->may_hold_worker_from(cleared_, last, probe_is_unread);
+    return it->is_held_up_download(cleared_, last);
   };
   if (std::ranges::any_of(other.connections_, may_hold)) record_->occupied = scheduler_.now();
 }

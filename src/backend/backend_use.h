@@ -33,10 +33,9 @@ class BackendUse {
   void note_unattended_callers(bool any) { record_->has_unattended_callers = any; }
   // Brings the record up to date. This asks the kernel, so it is only for a probe that is late.
   void survey();
-  // Another port may lead to the same program. Marks this backend as occupied if a connection there
-  // may have taken its last worker, just before a probe that was sent then and is unanswered. If
-  // that has been read, only a download counts.
-  void survey_neighbour(const BackendUse& other, Time probed, bool probe_is_unread);
+  // Another port may lead to the same program. Marks this backend as occupied if a download there
+  // may have taken its last worker, just before a probe that was sent then and is unanswered.
+  void survey_neighbour(const BackendUse& other, Time probed);
   const BackendRecord& record() const { return *record_; }
 
   // Of those that may hold the last worker, closes the ones that are between requests.

@@ -64,9 +64,8 @@ void HealthProbe::judge_silence() {
   BackendUse& use = use_();
   if (unanswered_ >= kLate) {
     use.survey();
-    const bool is_unread = !response_ || socket_->left_unread().bytes > 0;
     for (const BackendUse* other : neighbours())
-      use.survey_neighbour(*other, unanswered_since_, is_unread);
+      use.survey_neighbour(*other, unanswered_since_);
   }
   const BackendRecord& record = use.record();
   if (record.occupied.load() > explained_ ||

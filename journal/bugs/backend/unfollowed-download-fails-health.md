@@ -9,11 +9,16 @@
 **Fix.** Every connection is followed. One that is made while its address has no probe is not parsed, and counts as HTTP/2 does.
 
 A late probe also looks at its service's other ports. The host cannot tell whether they lead to the same program, so to count all their traffic would let any SSH session hide a hung site.
-A connection there explains the silence only if it began between the last answered probe and the first unanswered one, and only until that backend speaks on a later one, which shows that it has a worker to spare.
-A first version stopped there, and one idle connection to another server then hid a deadlock in an older test. So unless it is a download that waits for its visitor, the probe must also be unread.
+Only a download there explains the silence: one that began between the last answered probe and the first unanswered one, and that waits for its visitor. That ends once its backend speaks on a later connection, which shows a worker to spare.
 
-**Cost.** A frozen server is hidden if a connection to another port began in those 2 s, for as long as it lasts and no other is served there. Each connection to a backend has one more small object.
+| Tried first | What it hid |
+|---|---|
+| Any connection that began in those 2 s | A deadlock, beside one idle connection to another server. An older test failed |
+| The same, if the probe was unread too | Every freeze of a server with steady visits at its second port. A model tester found that |
 
-**What is left.** A second port that belongs to another service is not looked at, or a large host would never find a hang. A server that prefers the second port can still be failed by one download after another.
+**Cost.** A freeze is hidden while such a download stands still, as at the probed port itself. Each connection to a backend has one more small object.
+
+**What is left.** An idle connection or a paused upload at the second port can still fail a server that has one worker: `Neighbour.APausedUploadThereCanFailACheck` is expected to fail.
+A port that belongs to another service is not looked at, or a large host would never find a hang. A server that prefers the second port can be failed by one download after another.
 
 **Test.** `Neighbour.*`, and in `test_hidden_workers.py` `test_a_download_from_a_second_port_fails_no_health_check`, `test_a_download_fails_no_health_check_that_a_reload_adds` and `test_a_hang_is_found_beside_another_ports_busy_server`.

@@ -115,39 +115,47 @@ TEST_F(BackendUseTest, AnUploadThatCameAfterAStuckRequestExplainsNothing) {
 
 // `use` is of another port of the probed backend's service.
 struct Neighbour : BackendUseTest {
-  bool explains_probe_of(Time probed, bool is_unread = true) {
+  bool explains_probe_of(Time probed) {
     scheduler.advance(3s);
-    checked.survey_neighbour(*use, probed, is_unread);
+    checked.survey_neighbour(*use, probed);
     return checked.record().occupied.load() == scheduler.now();
   }
   BackendUse checked{scheduler, std::make_shared<BackendRecord>()};
 };
 
-TEST_F(Neighbour, ExplainsSilenceIfItCameJustBefore) {
-  await_backend();
+TEST_F(Neighbour, ExplainsSilenceOnlyWhileItsAnswerWaitsForItsVisitor) {
   checked.note_answer(scheduler.now());
-  EXPECT_TRUE(explains_probe_of(scheduler.now() + 1s));
-}
-
-TEST_F(Neighbour, OnlyADownloadExplainsAProbeThatWasRead) {
   const Time probed = scheduler.now() + 1s;
-  EXPECT_TRUE(explains_probe_of(probed, false));
+  send(kGet);
+  EXPECT_FALSE(explains_probe_of(probed));
+  receive("HTTP/1.0 200 OK\r\n\r\n");
+  EXPECT_TRUE(explains_probe_of(probed));
   await_backend();
-  EXPECT_FALSE(explains_probe_of(probed, false));
+  EXPECT_FALSE(explains_probe_of(probed));
 }
 
 TEST_F(Neighbour, ExplainsNothingOnceAProbeWasAnsweredBesideIt) {
   checked.note_answer(scheduler.now() + 1s);
-  EXPECT_FALSE(explains_probe_of(scheduler.now() + 2s));
+  scheduler.advance(2s);
+  receive("hello");
+  EXPECT_FALSE(explains_probe_of(scheduler.now()));
 }
 
 TEST_F(Neighbour, ExplainsNothingOnceItsBackendHasServedALaterCaller) {
   const Time probed = scheduler.now() + 1s;
+  receive("hello");
   EXPECT_TRUE(explains_probe_of(probed));
   const auto first =
       std::exchange(pipe, BackendUse::follow(use, std::make_unique<FarEnd>(*this), std::nullopt));
   receive("hello");
   EXPECT_FALSE(explains_probe_of(probed));
+}
+
+// A known issue: the promise is expected to fail. A request that a frozen server has looks the same.
+TEST_F(Neighbour, APausedUploadThereCanFailACheck) {
+  await_backend();
+  send(kHalfAnUpload);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(explains_probe_of(scheduler.now())), "explains_probe_of");
 }
 
 // A known issue: the promise is expected to fail. A backend with one worker looks just the same.
