@@ -64,8 +64,7 @@ void HealthProbe::judge_silence() {
   BackendUse& use = use_();
   if (unanswered_ >= kLate) {
     use.survey();
-    for (const BackendUse* other : neighbours())
-      use.survey_neighbour(*other, unanswered_since_);
+    for (const BackendUse* other : neighbours()) use.survey_neighbour(*other, unanswered_since_);
   }
   const BackendRecord& record = use.record();
   if (record.occupied.load() > explained_ ||

@@ -151,7 +151,8 @@ TEST_F(Neighbour, ExplainsNothingOnceItsBackendHasServedALaterCaller) {
   EXPECT_FALSE(explains_probe_of(probed));
 }
 
-// A known issue: the promise is expected to fail. A request that a frozen server has looks the same.
+// A known issue: the promise is expected to fail. A request that a frozen server has looks the
+// same.
 TEST_F(Neighbour, APausedUploadThereCanFailACheck) {
   await_backend();
   send(kHalfAnUpload);
