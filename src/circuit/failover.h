@@ -82,6 +82,7 @@ class Failover {
   bool awaits_guard(const PinHop& pin) const;
   bool is_excused(const PinHop& pin) const;
   std::uint64_t cells_since_late(const PinHop& pin) const;
+  bool is_acknowledged_promptly(const NodeId& guard) const;
   bool may_dial(const NodeId& late_guard) const;
   bool begin_trial(const PinHop& pin, const RelayInfo& other);
   PinTrial::Terms trial_terms(const PinHop& rival, Duration distance, Duration lateness,

@@ -20,7 +20,8 @@ constexpr Duration kLookGap = 250ms;
 constexpr Duration kJitter = 50ms;
 constexpr Duration kLongestRoute = 1s;
 // As a crowd starts every guard is late, and pings and trials add to that.
-constexpr Duration kFirstRest = 5s;
+constexpr Duration kRest = 500ms;
+constexpr Duration kRestAfterFinding = 5s;
 constexpr Duration kLongestRest = 10min;
 
 Duration by_tcp(const Links::Load& link) { return link.quickest + link.queue; }
@@ -67,10 +68,12 @@ void StartWatch::look() {
   const Duration line = std::min(distance(), nearest_other().value_or(distance()));
   const bool is_late =
       lateness >= kLateInRound + kRoundTripsInStall * line && now >= began_ + kFirstFinding;
-  if (!is_late && now < round_.began + kRound) return ping(*guard);
+  // A guard that rations a crowd's stems must not be filled with that crowd's pings.
+  const bool is_prompt = 2 * round_.prompt > round_.pings;
+  if (!is_late && !is_prompt && now < round_.began + kRound) return ping(*guard);
   const Finding finding{guard->id, distance(), lateness / std::max(round_.pings, 1)};
   end_round();
-  look_after(doubled(is_late ? kFirstRest : kLookGap, rounds_++, kLongestRest));
+  look_after(doubled(is_late ? kRestAfterFinding : kRest, rounds_++, kLongestRest));
   if (is_late) on_late(finding);
 }
 
@@ -81,19 +84,23 @@ void StartWatch::ping(const RelayInfo& guard) {
   ++round_.pings;
   links_.probe(peer_of(guard), lifetime_.guard([this](bool /*alive*/) {
     round_.lateness += overdue();
+    if (excess() <= 0s) ++round_.prompt;
     round_.asked.reset();
   }));
 }
 
 // Anything that arrives on the link ends the wait, so only the other links' cells can be ahead.
 Duration StartWatch::overdue() const {
-  if (!round_.asked) return 0s;
-  const Duration waited = scheduler_.now() - *round_.asked;
+  return round_.asked ? std::clamp(excess() - round_.backlog, 0ns, kMostOverdue) : 0s;
+}
+
+Duration StartWatch::excess() const {
+  const Duration waited = scheduler_.now() - round_.asked.value();
   const Links::Load link = links_.load(round_.guard);
   // A queue that TCP shows is on the guard's line, unless the other links meet it too.
   const Duration excused = std::max(distance(), nearest_other().value_or(by_tcp(link)));
   const Duration taken = std::max(waited, by_tcp(link) - link.backlog);
-  return std::clamp(taken - excused - round_.backlog - kJitter, 0ns, kMostOverdue);
+  return taken - excused - kJitter;
 }
 
 void StartWatch::end_round() {

@@ -36,6 +36,7 @@ class StartWatch {
     NodeId guard;
     Time began;
     int pings = 0;
+    int prompt = 0;
     // In all, of those that have been answered.
     Duration lateness{};
     // The one that is owed, and the most that other links' cells could hold it up.
@@ -47,6 +48,7 @@ class StartWatch {
   void look();
   void ping(const RelayInfo& guard);
   Duration overdue() const;
+  Duration excess() const;
   void end_round();
   Duration distance() const;
   // The least round trip that TCP shows on another link.

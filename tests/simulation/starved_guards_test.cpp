@@ -150,7 +150,7 @@ TEST(StarvedGuard, IsLeftForTheThirdWhileTheOtherIsSilent) {
     LoadedHost host(seed);
     host.freeze_authority();
     host.download(200, 20s);
-    host.delay(1, 200ms);
+    host.network.throttle(host.guards[1]->history.id, 24h, 450ms, 50ms);
     host.guards[0]->process->freeze(true);
     host.download(200, 15s);
     EXPECT_TRUE(host.uses(2)) << "seed " << seed;
@@ -158,6 +158,30 @@ TEST(StarvedGuard, IsLeftForTheThirdWhileTheOtherIsSilent) {
     host.guards[0]->process->freeze(false);
     host.download(20, 1min);
     EXPECT_TRUE(host.uses(0)) << "seed " << seed;
+  }
+}
+
+// A known issue. The host cannot tell that from a queue on its own line.
+TEST(StarvedGuard, WhoseLineIsSlowCanKeepAHostWhoseOtherGuardIsSilent) {
+  LoadedHost host(1);
+  host.freeze_authority();
+  host.download(200, 20s);
+  host.delay(1, 200ms);
+  host.guards[0]->process->freeze(true);
+  host.download(200, 15s);
+  const bool has_left = host.uses(2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_left), "has_left");
+}
+
+// As when another program fills it. To TCP that is just like a guard whose own line is full.
+TEST(StarvedGuard, ADelayOnItsLineMakesNoHostDialItsThirdWhileItsSecondIsDown) {
+  for (std::uint64_t seed = 1; seed <= seeds(3); ++seed) {
+    LoadedHost host(seed);
+    kill(*host.guards[1]);
+    host.download(20, 20s);
+    host.network.host.node.machine.set_delay(150ms);
+    host.download(20, 15s);
+    EXPECT_EQ(host.dials(2), 0) << "seed " << seed;
   }
 }
 

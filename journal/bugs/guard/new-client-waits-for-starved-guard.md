@@ -19,9 +19,11 @@ A pool that has never worked also ends its rest when its guard changes: a refusa
 | Pings, in fixed rounds of 2.5 s | 12 s | Not tried |
 | Pings, overdue for 1.5 s in all | 13 s, and the next 8 | None of those dialled. Three more than before did, of 12 on worse lines, whose queues hold one packet |
 | That, plus six round trips, and 1 s for each ping | 12 s | None of 16 on those worse lines dialled. Before any change, 3 or more did |
-| That, and the pool's rest ends | 8 s | |
+| That, and the pool's rest ends | 8 s, and 11 s beside other work | |
 
 Pings alone missed a guard whose *line* is starved, since any frame ends the wait. So a queue that TCP shows counts too, unless the node's other links meet it.
+
+At first a round always lasted 6 s. Where guards of 1 Mbit/s rationed 200 new clients, those sent 22,000 pings, and owed fetches failed in a later flood. A round now ends once most of its pings have been prompt.
 
 **Cost.** A node that starts behind a late guard shows its address to its second, and so does one that starts in an overload, if its guard's pongs are late too. A proxy's delay is never taken for the guard's, but that of a middlebox which answers TCP itself can be, if the first stem takes 5 s.
 

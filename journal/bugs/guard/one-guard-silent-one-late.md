@@ -12,6 +12,12 @@ The late guard has never carried the load, so it is also held to what the silent
 
 **What failed.** The late guard was at first watched only once the third could stand in, which added the two waits. That left 27 failures, against 2.
 
+The first form dialled the third whenever the node's own cells could not explain the delay. A model tester then filled a host's line from another program, and it dialled its third in 9 runs of 9. In four, visitors' downloads from a second host did the filling.
+So TCP must now show no queue on the late guard's link, and that guard must be 150 ms late. None of 3 such runs dialled.
+
+**Open.** That leaves a guard whose *line* is starved, as on seed 13: 11 visits failed there with the first form, and 2,714 do with this one. Pinging the other colour's guard would tell the two lines apart, but would let one colour signal to the other.
+To allow lateness of twice TCP's queue would have freed that host, but a full line of its own that drops packets shows the same.
+
 **Cost.** To reach the third guard, an attacker had to silence two. Now it can silence one and delay the other.
 
-**Tests.** `StarvedGuard.IsLeftForTheThirdWhileTheOtherIsSilent` and `NoCrowdMakesAHostDialItsThirdWhileItsSecondIsDown`, and two in `PinChoiceTest`.
+**Tests.** `StarvedGuard.IsLeftForTheThirdWhileTheOtherIsSilent` and `NoCrowdMakesAHostDialItsThirdWhileItsSecondIsDown`, `ADelayOnItsLineMakesNoHostDialItsThirdWhileItsSecondIsDown`, and two in `PinChoiceTest`. Expected to fail: `StarvedGuard.WhoseLineIsSlowCanKeepAHostWhoseOtherGuardIsSilent`.
