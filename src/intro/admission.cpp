@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "wire/intro.h"
+
 namespace lh {
 namespace {
 
@@ -12,6 +14,7 @@ constexpr Duration kTick = 25ms;
 // More than a delayed acknowledgement adds to TCP's round trip.
 constexpr Duration kLeastQueue = 50ms;
 constexpr Duration kLeastQueueIfBackedUp = 20ms;
+constexpr Duration kShortFor = wire::kLongestJoin;
 constexpr Duration kDelayed = 400ms;
 constexpr Duration kLateTick = 25ms;
 constexpr int kLateTicks = 3;
@@ -75,20 +78,19 @@ bool Admission::Lane::saturated() const {
 
 void Admission::Lane::note_offered(double hellos, Duration ago, Duration span) {
   const Time now = admission_.scheduler_.now();
-  if (saturated() || ago + delay() > kDelayed) admission_.shortage_.delayed(now);
-  admission_.shortage_.offered(now, hellos, ago, span);
+  if (saturated() || ago + delay() > kDelayed) flood_.delayed(now);
+  flood_.offered(now, hellos, ago, span);
 }
 
 bool Admission::Lane::lacks_room() const {
   const Time now = admission_.scheduler_.now();
-  Shortage& shortage = admission_.shortage_;
-  shortage.delayed(now);
+  flood_.delayed(now);
   // A transfer keeps a queue on most lines, which matters only if circuits wait in it.
   // A guard that does not read backs the link up too.
   const Duration least = backed_up_() ? kLeastQueueIfBackedUp : kLeastQueue;
   if (!admission_.capacity_.is_guard_prompt(now) && admission_.line_queue() >= least)
-    shortage.ran_short(now);
-  return shortage.lacks_room(now);
+    admission_.short_until_ = now + kShortFor;
+  return now < admission_.short_until_ || flood_.is_flooded(now);
 }
 
 void Admission::Lane::set_owing(bool owing) {
@@ -152,7 +154,7 @@ void Admission::tick(Time due) {
   const Time now = scheduler_.now();
   // A single late turn is a pause, and shows no lack of time.
   late_ticks_ = now - due >= kLateTick ? late_ticks_ + 1 : 0;
-  if (late_ticks_ >= kLateTicks) shortage_.ran_short(now);
+  if (late_ticks_ >= kLateTicks) short_until_ = now + kShortFor;
   capacity_.used(now, running(), Backlog::kUnknown);
   while (!running_.empty() && now - running_.begin()->second >= capacity_.longest_hold()) {
     running_.erase(running_.begin());

@@ -6,7 +6,7 @@
 #include "base/scheduler.h"
 #include "crypto/puzzle.h"
 #include "intro/capacity.h"
-#include "intro/shortage.h"
+#include "intro/flood_meter.h"
 
 namespace lh {
 
@@ -39,9 +39,10 @@ class Admission {
    public:
     // No new visitor is started while `backed_up` says that a join could not leave the host. While
     // `expects_resumes`, they leave no queue on the line for a resume to wait behind.
-    Lane(Admission& admission, std::function<bool()> backed_up,
+    Lane(Admission& admission, FloodMeter& flood, std::function<bool()> backed_up,
          std::function<bool()> expects_resumes)
         : admission_(admission),
+          flood_(flood),
           backed_up_(std::move(backed_up)),
           expects_resumes_(std::move(expects_resumes)) {}
     Lane(const Lane&) = delete;
@@ -57,9 +58,12 @@ class Admission {
     Duration delay() const;
     // Whether the host has found that it can take no more.
     bool saturated() const;
-    // See Shortage::offered.
+    // See FloodMeter::offered.
     void note_offered(double hellos, Duration ago, Duration span = 0s);
-    // For one that cannot be served in time: see Shortage.
+    // The one place that decides whether a hello which cannot be served in time is told busy, or
+    // has only met a delay on the way. It goes by the host's own line and loop, and by a flood.
+    // What a guard says of its load never counts: that is public, so it would lead visitors to the
+    // guard.
     bool lacks_room() const;
     // Its point waits for an answer, or no longer does.
     void set_owing(bool owing);
@@ -79,6 +83,7 @@ class Admission {
     void run(Entries::const_iterator entry, std::unique_ptr<Slot> slot);
 
     Admission& admission_;
+    FloodMeter& flood_;
     const std::function<bool()> backed_up_;
     const std::function<bool()> expects_resumes_;
     bool owing_ = false;
@@ -110,7 +115,8 @@ class Admission {
 
   Scheduler& scheduler_;
   Capacity capacity_;
-  Shortage shortage_;
+  // Its line or its loop has lately held something up.
+  Time short_until_ = Time::min();
   std::list<Lane*> rota_;
   // When each began.
   std::map<std::uint64_t, Time> running_;

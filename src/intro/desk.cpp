@@ -70,7 +70,7 @@ Desk::Desk(Scheduler& scheduler, Admission& admission, Receiver& receiver, Point
       circuit_(circuit),
       key_(std::move(key)),
       lane_(
-          admission, [&circuit] { return circuit.backed_up(); },
+          admission, receiver.flood_meter(), [&circuit] { return circuit.backed_up(); },
           [&receiver] { return receiver.expects_resumes(); }),
       epoch_(scheduler.now()),
       timed_(epoch_),

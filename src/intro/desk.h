@@ -54,7 +54,7 @@ struct Introduction {
     bool goes_first = false;
   } preview;
 
-  // For one whose join is late: see Shortage.
+  // For one whose join is late: see Admission::Lane.
   bool lacks_room() const;
   // Both do nothing once the circuit has closed: the point has then told the client so.
   void answer(wire::Verdict verdict) const;
@@ -81,6 +81,11 @@ class Receiver {
   virtual void note_busy(std::size_t /*visitors*/, bool /*lately*/) {}
   // For a new early key. Nothing if no early data is wanted.
   virtual std::optional<wire::EarlyStamp> early_stamp() const = 0;
+
+  FloodMeter& flood_meter() { return flood_meter_; }
+
+ private:
+  FloodMeter flood_meter_;
 };
 
 // The host's end of one registration: it takes introductions, batches their answers, and sets the

@@ -96,6 +96,26 @@ TEST_F(DeskTest, HellosThatTheNetworkHasBunchedAreNoCrowd) {
   EXPECT_FALSE(received_.back().lacks_room());
 }
 
+struct OtherService final : Receiver, PointCircuit {
+  void receive(Introduction introduction) override { received = std::move(introduction); }
+  std::optional<wire::EarlyStamp> early_stamp() const override { return std::nullopt; }
+  bool backed_up() const override { return false; }
+  void send(ByteSpan /*message*/) override {}
+  Introduction received;
+};
+
+TEST_F(DeskTest, AFloodThatOneServicesPointClaimsDoesNotShowInAnothersAnswers) {
+  OtherService other;
+  const auto desk = std::make_shared<Desk>(
+      clock_, admission_, other, other,
+      std::make_shared<PointKey>(PointKey{{}, DhKey::generate(), HelloMemory(3)}));
+  ASSERT_TRUE(forward(0s, 0s));
+  ASSERT_TRUE(desk->take({.forwarded = std::vector<wire::Forwarded>(1), .turned_away = 5000}));
+  clock_.advance(1s);
+  EXPECT_TRUE(other.received.lacks_room());
+  EXPECT_FALSE(received_.back().lacks_room());
+}
+
 TEST_F(DeskTest, OneThatMayResumeASessionIsReceivedHoweverLate) {
   may_resume_ = true;
   ASSERT_TRUE(forward(2s, 2s));

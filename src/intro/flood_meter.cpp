@@ -1,4 +1,4 @@
-#include "intro/shortage.h"
+#include "intro/flood_meter.h"
 
 #include <algorithm>
 #include <cmath>
@@ -10,7 +10,7 @@ namespace lh {
 namespace {
 
 // Longer than a hello takes from its point to its refusal.
-constexpr Duration kShortFor = 7s;
+constexpr Duration kFloodLasts = 7s;
 constexpr Duration kDelayedFor = 3s;
 // Visitors who wait behind a stalled relay have been seen to send eight times the hellos.
 constexpr double kPastHedges = 10;
@@ -19,7 +19,7 @@ constexpr double kChance = 20;
 
 }  // namespace
 
-void Shortage::offered(Time now, double hellos, Duration ago, Duration span) {
+void FloodMeter::offered(Time now, double hellos, Duration ago, Duration span) {
   const Time calm_since = std::max(std::exchange(counted_, now), delayed_ + kDelayedFor);
   if (now >= calm_since) {
     calm_time_ += now - calm_since;
@@ -33,11 +33,11 @@ void Shortage::offered(Time now, double hellos, Duration ago, Duration span) {
   if (rate > rise * usual_.per_second(calm_time_) + kChance) seen_ = now;
 }
 
-void Shortage::delayed(Time now) {
+void FloodMeter::delayed(Time now) {
   offered(now, 0, 0s);
   delayed_ = now;
 }
 
-bool Shortage::lacks_room(Time now) const { return now < seen_ + kShortFor; }
+bool FloodMeter::is_flooded(Time now) const { return now < seen_ + kFloodLasts; }
 
 }  // namespace lh
