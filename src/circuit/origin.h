@@ -183,10 +183,11 @@ class Origin {
     const auto link = guard != nullptr ? guards_.load().queued_link(guard->id) : std::nullopt;
     return link && link->peer == guard->id;
   }
-  // Of that link alone.
-  Links::Load load_to_guard(Colour colour) const {
+  // What TCP shows on that link alone. Nothing behind a proxy or a transport, where TCP ends early.
+  std::optional<Duration> queue_to_guard(Colour colour) const {
+    if (!links_.dials_directly()) return std::nullopt;
     const RelayInfo* guard = choice_.current(colour);
-    return guard != nullptr ? links_.load(guard->id) : Links::Load{};
+    return guard != nullptr ? links_.load(guard->id).queue : Duration{};
   }
   Hedger& hedger(Colour colour) { return of_colour(contexts_, colour).hedger; }
   // Whether, by its own word, the guard in use is refusing or holding up this origin's circuits, or

@@ -88,7 +88,8 @@ bool Admission::Lane::lacks_room() const {
   // A transfer keeps a queue on most lines, which matters only if circuits wait in it.
   // A guard that does not read backs the link up too.
   const Duration least = backed_up_() ? kLeastQueueIfBackedUp : kLeastQueue;
-  if (!admission_.capacity_.is_guard_prompt(now) && admission_.line_queue() >= least)
+  if (!admission_.capacity_.is_guard_prompt(now) &&
+      admission_.line_queue().value_or(least) >= least)
     admission_.short_until_ = now + kShortFor;
   return now < admission_.short_until_ || flood_.is_flooded(now);
 }

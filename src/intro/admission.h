@@ -96,8 +96,9 @@ class Admission {
   explicit Admission(Scheduler& scheduler)
       : scheduler_(scheduler), start_(scheduler), tick_(scheduler) {}
 
-  // What TCP shows on the link to the guard. A guard that is short of time adds nothing to it.
-  std::function<Duration()> line_queue = [] { return Duration{}; };
+  // What TCP shows on the link to the guard. A guard that is short of time adds nothing to it. If
+  // it cannot be seen, any late first hop is put down to the line.
+  std::function<std::optional<Duration>()> line_queue = [] { return Duration{}; };
 
   // See Capacity.
   void reached_vanguard(Duration further) { capacity_.reached_vanguard(scheduler_.now(), further); }

@@ -21,10 +21,14 @@ class DialledCircuit final : public PointCircuit {
         dial_(std::make_unique<Dial>(
             origin, colour, relay,
             wire::ToIntroPoint{wire::encode<wire::IntroRequest>(wire::Attend{})}, kAttempts,
-            origin.strained(colour) ? kDialInStrain : kDial)) {
+            kDialInStrain)) {
+    overdue_.start(kDial, [this] {
+      if (!origin_.strained(colour_)) on_closed();
+    });
     dial_->on_failed = [this] { on_closed(); };
     dial_->on_reply = [this](std::unique_ptr<Circuit> circuit, ByteSpan reply) {
       if (!reply.empty()) return;
+      overdue_.stop();
       circuit_ = std::move(circuit);
       // A point that hears nothing turns visitors away, so answers must not wait behind joins.
       circuit_->send_first();

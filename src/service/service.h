@@ -30,7 +30,7 @@ struct Upkeep {
       const auto trunk = origin.guard_trunk(colour);
       return trunk && trunk->rations();
     };
-    admission.line_queue = [&origin, colour] { return origin.load_to_guard(colour).queue; };
+    admission.line_queue = [&origin, colour] { return origin.queue_to_guard(colour); };
     publishers.settled = [&origin] {
       return origin.follows_lazily() ? &origin.settled() : nullptr;
     };

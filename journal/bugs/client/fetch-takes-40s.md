@@ -12,4 +12,6 @@
 
 **Cost.** Such a lookup may have as little as 10 s.
 
+**Later.** A fetch whose own line died said `no_quorum`. It looked at its own path only at its end, when the client had gone on to a guard of which it knew nothing yet. It now looks every second, as a visit does.
+
 **Test.** `Fetch.CountsTheWaitForItsClientTowardsItsTime`.

@@ -48,3 +48,7 @@ It was tuned on those same seeds, and has not run on real processes or in the la
 But the rule cannot tell a full guard from vanguards that keep stalling, since a visitor hears the same of both.
 
 A host that refuses a failed join as busy while its guard is strained changed none of the first 48 runs.
+
+## Fixed at 60 kB/s
+
+Since [one class says `busy`](../../who-says-busy.md), all 96 seeds serve or say `busy`. We infer that it is because the host now counts the queue at its points, which it did not see. `SlowGuard.AHostThatStaysWithItServesOrIsBusy` demands that of 16 seeds. At 20 kB/s visits still time out.

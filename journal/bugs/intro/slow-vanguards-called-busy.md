@@ -50,5 +50,7 @@ The third row failed because an echo behind a burst is often late by itself. See
 **Floods.** On real processes and eight cores, one run each, honest visits before and after: `flood:fifth` served all, with a p95 of 2.05 and 2.08 s. `flood:slow-guard`, which misses its goals there in both, served 93% and 98%.
 In the simulation, `hot-guard-line` on one seed and `flood-8-links` on two served the same. `surge-small` served 0.5% fewer over eight seeds: more on four, and 5% fewer on the worst.
 
-**Tests.** `SlowVanguards.MakeNoHostThatHasRoomSayBusy`, `CapacityTest.ALoadThatAnyVanguardCarriesIsNotWhyTheyAreSlow` and `DeskTest.BunchedHellosAreACrowdOnlyIfTheHostsFirstHopsAreLate`.
-`CapacityTest.SlowVanguardsCanPassForFullOnesAtABusyHost` and `AdmissionTest.APointCanSayBusyForAPopularServiceWhoseCircuitStalls` are expected to fail.
+**Tests.** `SlowVanguards.MakeNoHostThatHasRoomSayBusy` and `CapacityTest.ALoadThatAnyVanguardCarriesIsNotWhyTheyAreSlow`.
+
+**Since then** the first two things left have been [fixed](../../who-says-busy.md): a point no longer says `busy` for a spent credit, and slow vanguards may cut the limit but name no cause.
+The tests are `AdmissionTest.NobodySaysBusyForAPopularServiceWhoseCircuitStalls` and `AdmissionTest.SlowPinsMakeNoHostSayBusyAtItsUsualLoad`.

@@ -551,7 +551,7 @@ TEST_F(VisitTest, BusyIsToldWithinEightSeconds) {
 TEST_F(VisitTest, AResumeComesBackToAPointThatItHasPaidInVain) {
   aim.resumes = true;
   always(Fate::kBusy);
-  after(9s, [this] { always(Fate::kMeets); });
+  after(12s, [this] { always(Fate::kMeets); });
   run();
   EXPECT_TRUE(met());
 }
