@@ -50,5 +50,6 @@ The third and fourth rows show the noise. We did not measure the four changes ap
 1. **A point sends a slow host two hellos for each round trip,** first come first served, and cannot tell a resume from a new visit. A popular service behind a late guard gets about one hello a second of ten or more. A fifth to a half of the remaining resets are one service's. A wider window would bury a thin line, so the host would have to ask for it.
 2. **A host that changes guards in an overload** must dial some 600 points. Those in use waited 23 s for a turn, since a popular service dials all three at once. One for each service could go first.
 3. **The guard stays starved.** Its lottery follows the middles and not its own backlog, and its hosts may not leave it while it rations.
+4. **A client that floods its own guard** lost a third of its streams on real processes, where 0.5.0 lost half, and an idle client none. A model tester found that, and it is not traced.
 
 In one run of seed 22 a host was away from its points for so long that nine visits were told `offline`. That was before points had a rank in the pacer, and was not seen in three runs with it.

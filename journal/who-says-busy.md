@@ -38,6 +38,7 @@ A point keeps one word of its own: 32 wait while the host answers promptly and h
 
 - A guard whose *line* others fill shows in TCP as the host's own line does. So does any late guard for a host behind a proxy. Both can still give a false `busy`.
 - A flood that fills only the pins' CPU is `overloaded`, with no price to pay, while it is under twice the usual load, or under ten times that and 100 hellos a second.
+- In `flood-100-links` guards turn most of the flood away, and the host sees only about twice its usual load. Some 190 hellos that were told `busy` are now unheard, and most of their repeats get no answer. The honest visits served rose from 93 to 99%.
 - Points of 0.5.0 still guess, and give no `HeldUp`.
 
 ## Errors that stay as they are

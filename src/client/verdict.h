@@ -60,7 +60,7 @@ struct Evidence {
   std::optional<Fault> refusal;
   // The visit is for one that drains, and its successor no longer lists it.
   bool replaced = false;
-  // The visit is for one instance, and a descriptor has listed another.
+  // The visit is for one instance, and a descriptor has listed another, or could not be read.
   bool has_others = false;
   // Relays are refusing this client's circuits.
   bool overloaded = false;

@@ -195,9 +195,8 @@ void Visit::take_hint(const Fetched& hint) {
       if (aim_.run == Run::kServing) evidence_.refusal = Fault::kRefused;
       evidence_.replaced = aim_.run == Run::kDraining;
     }
-    const auto* why = std::get_if<Unreadable>(&hint.reading);
-    if (newer && why != nullptr && *why == Unreadable::kKeyRejected && aim_.run == Run::kServing)
-      evidence_.refusal = Fault::kKeyRejected;
+    // Its own host may have revoked the key, or a standby that never had it may have published.
+    if (newer && hint.contents() == nullptr) evidence_.has_others = true;
     return;
   }
   if (newer) return adopt(hint);

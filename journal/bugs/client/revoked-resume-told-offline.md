@@ -6,6 +6,10 @@
 
 **Cause.** The host's goodbye was dropped with the circuit's queue, so the client tried to resume. The old points had been withdrawn, and the resume passed over the new descriptor without noting that it refuses the key.
 
-**Fix.** A newer descriptor that refuses the key ends the resume as `key_rejected`, once no old point leads to the host. A session at a host that drains is spared, since that descriptor is its successor's.
+**Fix.** After a newer descriptor that it cannot read, a resume fails as `rendezvous_failed`, as it does beside another instance.
 
-**Test.** `Instances.AResumeWhoseKeyHasBeenRevokedIsToldSo`.
+**What failed.** We first ended the session there, as `key_rejected`. A second model tester showed that a standby which lacks the key writes just such a descriptor, and so reset the streams of a host that was only cut off for 20 s.
+
+**Left.** The client cannot tell the two apart, so the revoked download is still reset only after 45 s.
+
+**Test.** `Instances.ADescriptorThatRefusesItsKeyShowsAResumeNothingOfItsHost`.

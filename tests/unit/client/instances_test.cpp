@@ -179,14 +179,14 @@ TEST(Instances, ASessionResumesOnlyAtItsOwnThoughThatIsNoLongerListed) {
   EXPECT_EQ(hosts.tried(), (std::vector{2, 2, 2, 2}));
 }
 
-TEST(Instances, AResumeWhoseKeyHasBeenRevokedIsToldSo) {
+TEST(Instances, ADescriptorThatRefusesItsKeyShowsAResumeNothingOfItsHost) {
   Hosts hosts({kPrimary}, {Fate::kWithdrawn});
   hosts.aim = {.only = id_of(1), .resumes = true};
   hosts.cached =
       std::exchange(hosts.published, Fetched{.revision = 2, .reading = Unreadable::kKeyRejected});
   hosts.run();
-  EXPECT_EQ(hosts.fault(), Fault::kKeyRejected);
-  EXPECT_LT(hosts.took, 5s);
+  // `offline` would be false, and `key_rejected` would end the session.
+  EXPECT_EQ(hosts.fault(), Fault::kRendezvousFailed);
 }
 
 TEST(Instances, AResumeAwaitsTheJoinOfABusyOneThoughItsCallsAreToldBusy) {
