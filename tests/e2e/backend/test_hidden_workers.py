@@ -40,7 +40,9 @@ WEB_SERVER = """
     server = http.server.ThreadingHTTPServer(("127.0.0.1", 8080), Page)
     threading.Thread(target=server.serve_forever, daemon=True).start()
     print("listening")
-    input()
+    if input() == "once idle":
+        for thread in threading.enumerate()[2:]:
+            thread.join()
     print("freezing")
     os.kill(os.getpid(), signal.SIGSTOP)
     input()
@@ -99,10 +101,13 @@ def test_a_frozen_published_server_is_found_with_no_health_check(lab, network, c
     server, target = published_server(lab, client, ["env", *map("=".join, hurried.items())])
     host = lab.host(network, {80: target})
     assert client.get(host.address) == b""
-    assert server.ask() == "freezing"
+    # One that still holds a connection may be serving it.
+    assert server.ask("once idle") == "freezing"
     lab.enter_context(client.connect(host.address)).sendall(b"GET / HTTP/1.1\r\n\r\n")
-    eventually(lambda: service_of(host).get("unwell"))
+    # These are 84 s by the hurried clock, and 2 s for the host to see the port closed.
+    ailment = eventually(lambda: service_of(host).get("unwell"), "the freeze to be found", 23)
     host.kill()
+    assert ailment == "the backend of port 80 is down"
 
 
 @pytest.mark.parametrize("well", [0, 1])
