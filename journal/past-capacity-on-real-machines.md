@@ -21,7 +21,7 @@ Each release ran once, on virtual machines 50 ms apart, with BBR. Traffic crosse
 | Resets among 2,000 chats | 675 | 0 | 0 |
 | Visits that were told `busy`; `rendezvous_failed` | At least 150; 179 | 1; 0 | 0 |
 | The flood's 18,396 introductions with no answer in time | 1,056 | 7 | 0 |
-| Served from 340 s | | 95.5% | 99% |
+| Served from 340 s | | 95.7% | 99% |
 
 No byte was wrong, no request arrived twice, none of 5,035 fetches failed, and nothing crashed. One visit of 680,480 said `timeout`.
 
