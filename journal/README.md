@@ -167,6 +167,10 @@ and what went wrong. Today's figures are under `docs/`.
 | [faults](faults.md) | The directory on real processes, under faults |
 | [scale](scale.md) | Thousands of nodes in a process, and what broke |
 | [tenth-with-slow-relays](tenth-with-slow-relays.md) | Whether 45 workers carry a tenth of the target |
+| [fork-pacer](fork-pacer.md) | One class paces what an origin sends a guard that has refused it |
+| [who-says-busy](who-says-busy.md) | One class says `busy`, and only of the host's own resources |
+| [late-resumes](late-resumes.md) | Why an overload reset streams, and resumes that outlast a queue |
+| [bounds](bounds.md) | What bounds each queue and what ends it, and memory, files and traffic at ten times the load |
 | [past-capacity-on-real-machines](past-capacity-on-real-machines.md) | 64 machines at seven times their capacity, before and after the cure |
 | [whole-target-0.5.0](whole-target-0.5.0.md) | The whole target on 450 and 490 workers, with 2% of the relays throttled |
 | [where-the-time-goes](where-the-time-goes.md) | A visit's steps and the machines' time, beside the limit |
