@@ -63,18 +63,25 @@ void StartWatch::look() {
     end_round();
     round_ = {.guard = guard->id, .began = now};
   }
+  // A guard that rations a crowd's stems must not be filled with that crowd's pings.
+  if (round_.pings == 0 && !has_been_slow()) return end_round();
   round_.backlog = std::max(round_.backlog, load_.backlog_beside(round_.guard));
   const Duration lateness = round_.lateness + overdue();
   const Duration line = std::min(distance(), nearest_other().value_or(distance()));
   const bool is_late =
       lateness >= kLateInRound + kRoundTripsInStall * line && now >= began_ + kFirstFinding;
-  // A guard that rations a crowd's stems must not be filled with that crowd's pings.
   const bool is_prompt = 2 * round_.prompt > round_.pings;
   if (!is_late && !is_prompt && now < round_.began + kRound) return ping(*guard);
   const Finding finding{guard->id, distance(), lateness / std::max(round_.pings, 1)};
   end_round();
   look_after(doubled(is_late ? kRestAfterFinding : kRest, rounds_++, kLongestRest));
   if (is_late) on_late(finding);
+}
+
+// In its dial, or for whoever else has pinged it.
+bool StartWatch::has_been_slow() const {
+  const Duration mean = links_.round_trip(round_.guard).value_or(0s);
+  return std::max(mean, by_tcp(links_.load(round_.guard))) > distance() + kJitter;
 }
 
 void StartWatch::ping(const RelayInfo& guard) {

@@ -46,6 +46,7 @@ class StartWatch {
 
   void look_after(Duration wait);
   void look();
+  bool has_been_slow() const;
   void ping(const RelayInfo& guard);
   Duration overdue() const;
   Duration excess() const;

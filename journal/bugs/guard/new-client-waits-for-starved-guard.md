@@ -24,6 +24,7 @@ A pool that has never worked also ends its rest when its guard changes: a refusa
 Pings alone missed a guard whose *line* is starved, since any frame ends the wait. So a queue that TCP shows counts too, unless the node's other links meet it.
 
 At first a round always lasted 6 s. Where guards of 1 Mbit/s rationed 200 new clients, those sent 22,000 pings, and owed fetches failed in a later flood. A round now ends once most of its pings have been prompt.
+Even so, `flood-400-links` served 71 to 98% on three seeds, against 97 to 99% with no pings. So none is sent until the link's own round trip has shown a delay, and it serves 97 to 99%.
 
 **Cost.** A node that starts behind a late guard shows its address to its second, and so does one that starts in an overload, if its guard's pongs are late too. A proxy's delay is never taken for the guard's, but that of a middlebox which answers TCP itself can be, if the first stem takes 5 s.
 
