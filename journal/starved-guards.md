@@ -11,12 +11,12 @@ The far side chooses an origin's load, so an origin stays with a late guard if t
 
 | Case | Held by | Now |
 |---|---|---|
-| A new client | Nobody was waiting, and the stall passed for distance | [Open: a fix was taken out](bugs/guard/new-client-waits-for-starved-guard.md) |
-| Seed 5 | The second guard's idle link was in slow start, and failed its trial | In the patch |
-| Seed 6 | The load was 10 s old, and not yet "usual" | In the patch |
-| Seed 13 | The first guard was silent, and the second late | In the patch |
+| A new client | Nobody was waiting, and the stall passed for distance | [Fixed](bugs/guard/new-client-waits-for-starved-guard.md) |
+| Seed 5 | The second guard's idle link was in slow start, and failed its trial | Fixed |
+| Seed 6 | The load was 10 s old, and not yet "usual" | Fixed |
+| Seed 13 | The first guard was silent, and the second late | Fixed for a guard that lacks CPU, and open for one that lacks packets |
 | A heavy client | It asks for 1,470 cells a second, and a quarter of the weight is 625 | It must stay. What it lacks is an error in time |
-| A host with `--loops` | No loop sees the others' load | Not tried |
+| A host with `--loops` | No loop sees the others' load | [Fixed](bugs/guard/loops-stay-with-late-guard.md) |
 | A colour's three guards are marked down | Nothing that we could repeat | Killed or frozen, the host drew a fourth and served every visit. That now has a test |
 
 If all three run for 3% of the time, the host draws none and fails nearly every visit. That may be what was seen. They are late and not down, and lateness draws no pin.
@@ -71,7 +71,7 @@ Blanks were not run. Seeds 21 to 30 were fresh for the third column. The last wa
 | 10 | 0; 1.46 | 0; 1.86 | 0; 1.86 |
 | 3, 5, 6, 8 and 11, together | 4; 1.50 to 1.91 | 1; 1.63 to 1.94 | |
 
-**That is why it is not in:** 9 failures against 2, and a worse p99 on three seeds of six. It may be chance, and was not traced.
+**That kept it out at first:** 9 failures against 2, and a worse p99 on three seeds of six. It [was chance](#what-went-in).
 
 *Least* failed because visits come in bursts: a link that ran at 60 to 130 cells a second was held to have carried 30 to 54. The other colour's link then looked loaded, and that rules out every move.
 With it, on five seeds each, `slow-relays` failed nothing, with a p99 of 1.71 to 2.12 s against 1.75 to 2.03. `surge-small` served 35,646 visits against 35,303.
@@ -96,16 +96,39 @@ The first seconds cannot be closed: to the host that is a guard which was starve
 
 With either form that goes by the peak, the tests in which a load must move nothing passed unchanged, with `LH_SCHEDULES=20`. With the patch, so did the crowd after a minute, and a ramp after two.
 
-One new case fails on seed 12 of 20, with the patch and without. The second guard is dead, and a slow ramp fills a first that carries an eighth of its weight. The host goes to its third. It was not traced.
+One new case fails on seed 12 of 20, with the patch and without. The second guard is dead, and a slow ramp fills a first that carries an eighth of its weight. The host goes to its third.
 
 ## What else failed
 
 Counting a visit that waits for its colour as "somebody waiting" moved nothing in the one case that we built, so it was taken out. A visit that has taken a stem counts already.
 
-## What to do first
+## What went in
 
-1. Apply the patch. `AHost.CanFailVisitsWhileItsFirstTwoGuardsAreBothLate` then serves every visit, on its one seed: see whether that holds on others, and make it a plain test. Run `slow-machine` on 20 fresh seeds with it and without, and trace any failure that is its own. Try the fading room apart: its bursts load guards that are already busy.
-2. Run `starved-machines` on ten fresh seeds, and all of the tests: only those of guards and loads have run with the patch. On seed 12 hosts are still held by peaks of 1.6 times what they had carried, and more.
-3. Land the third guard's part alone if the rest is slow to settle. It needs only some record of what the silent guard carried.
-4. For `--loops`, have each loop publish its links' peaks, and whether they are ordinary. Count the sum in the quarter of the weight, in the trial and in the test of room. A stale word must rule a move out.
-5. Give a new host a link to its second guard as soon as it has a service of that colour, so that it can leave a starved guard before it is ready.
+The patch did `slow-machine` no harm. The base fails as many on other seeds, so the fading room was not tried apart.
+
+| `slow-machine`, seeds 101 to 120 | Failed, of 182,094 | p99, s: median; worst |
+|---|---|---|
+| Before (ce447a9e) | 19 | 1.88; 6.92 |
+| The patch | 20 | 1.88; 2.92 |
+| That, and what was carried fades in 15 s of prompt answers | 18 | 1.88; 2.92 |
+| **That, and up to twice it** | 17 | 1.88; 2.92 |
+
+The quicker fade is for the leak: lateness that comes with a rise in load is that load's. A crowd then moved the host in 0 of 12 runs at 20 s after the line had shrunk, and in 0 of 12 at 30 s. At 5 s it moved it in 8 of 8, with 1.5 times.
+With 1.5 times, seed 12 of `starved-machines` failed 33: a host had carried 66 cells a second and peaked at 101. So the limit is twice.
+
+At 17b8d90d, on six seeds each, `slow-relays` failed 1 visit as before, and `surge-small` served 42,894 against 41,917.
+
+| `starved-machines`: well visits that failed, of about 20,400 | Seed 5 | 11 | 12 | 13 | 21 | 25 | Ten fresh seeds: the most | Seeds under 0.1% |
+|---|---|---|---|---|---|---|---|---|
+| The third guard is dialled unless the node's own cells explain the delay | 1 | 10 | 15 | 8 | 15 | 0 | 3 (101 to 110) | 20 of 20 |
+| **Only if TCP shows no queue,** with the new pacing of refusals | 3 | 13 | 12 | **2,714** | **40** | 3 | **39** (301 to 310) | 17 of 20 |
+
+**So the goal is missed on three seeds.** Seed 13 is [the price of a leak](bugs/guard/one-guard-silent-one-late.md) that the first row has. Seeds 21 and 309 were not traced. The p99 is 2.5 to 6.2 s, where the goal is 2.
+
+The ramp of seed 12 was [the roster's doing](bugs/guard/crowd-has-guard-marked-down.md). `AHost.CanFailVisitsWhileItsFirstTwoGuardsAreBothLate` passed by luck: 17 seeds of 20 still fail.
+[New nodes](bugs/guard/new-client-waits-for-starved-guard.md) and [several loops](bugs/guard/loops-stay-with-late-guard.md) have accounts of their own.
+
+## What is left
+
+- On real processes, a host with one loop or three stayed with a guard that was stopped for 0.15 to 0.45 s at a time. Every visit was served, about 0.15 s later. Rationing was not why. We guess that echoes fall into step with the stalls, so that no 2 s are late throughout.
+- Nothing tells a guard's full line from the node's own without using another guard.
