@@ -39,6 +39,7 @@ A service can see from the first and last that a client has this release. They o
 | And with the guards' pacer and warning | | | 33; 76 | |
 | That, and the host sheds load | | | 11; 66 | 26; 72 |
 
+On a fresh seed, 124, the final build reset 10 chats and 11 other streams, and failed 3 of 2,122 owed fetches.
 The third and fourth rows show the noise. We did not measure the four changes apart.
 
 **Shedding** let only eight new visitors join at once, and built no stock, while the host's first hops were over a second late. It left as many hosts as far behind, so it is not in. [The patch](late-resumes-shedding.patch) applies to the commit that added it.

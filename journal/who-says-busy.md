@@ -9,7 +9,7 @@ Now `Admission::Lane::lacks_room` decides for the host, and a point repeats that
 | A backed-up link counts as the host's line, and one flood meter for the host | 9; 47, and 54; 8 in a second build | 10; 0, and 5; 0 |
 | It counts only if TCP shows a queue too. With the guards' pacer | 0; 0, and 0; 1 with shedding | 0; 0, with shedding |
 
-Both seeds were used for tuning. Behind a guard of 60 kB/s, all 96 seeds of `SlowGuard.AHostThatStaysWithItServesOrIsBusy` now serve or say `busy`, where about one in five did not.
+Both seeds were used for tuning. On a fresh one, 124, the final build gave no false error of any kind. Behind a guard of 60 kB/s, all 96 seeds of `SlowGuard.AHostThatStaysWithItServesOrIsBusy` now serve or say `busy`, where about one in five did not.
 
 ## What the host may go by
 
