@@ -106,7 +106,8 @@ bool Trunk::rations() const {
 bool Trunk::lets_visit_begin() const { return !warned_ && echoes_.size() < kMostEchoes; }
 
 bool Trunk::holds_back() const {
-  return rations() && (terms_.least_luck > 0 || purse_.value().is_solving());
+  // The least lottery only keeps hedges off, and may outlast an overload by minutes.
+  return rations() && (terms_.least_luck > 1 || purse_.value().is_solving());
 }
 
 void Trunk::ask_for_terms(std::optional<wire::Luck> begun, Task then) {

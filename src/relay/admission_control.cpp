@@ -47,7 +47,7 @@ constexpr int kLongCalm = 6;
 constexpr int kLastingCalm = 50;
 // While the share is below this, clients use up their stems and hosts put off their upkeep. If all
 // made up for that at once, and hedged, a few relays would fill again, which the median does not
-// show. So that lottery goes on for about as long again, and each guard draws its own end.
+// show. So that lottery outlasts the rationing by about as long, and each guard draws its own end.
 constexpr double kShareOfShortage = 0.5;
 constexpr Duration kBriefShortage = 20s;
 constexpr Duration kLongestShortage = 4min;
@@ -85,9 +85,8 @@ void AdmissionControl::alarm() {
 }
 
 Duration AdmissionControl::poll_gap() const {
-  const bool may_be_ending = calm_in_a_row_ >= kShortCalm && calm_in_a_row_ <= kLastingCalm;
   const bool quick = scheduler_.now() < quick_until_ ||
-                     (rationing_ ? may_be_ending : evidence_ == kEnoughEvidence);
+                     (rationing_ ? calm_in_a_row_ >= kShortCalm : evidence_ == kEnoughEvidence);
   return quick ? kPollGap : kSlowPollGap;
 }
 
@@ -204,15 +203,17 @@ void AdmissionControl::adjust() {
   }
   const double haste = 1 + std::max(++calm_in_a_row_ - kLongCalm, 0) / 3.0;
   share_ = std::min(share_ + kGrowth * steps * haste * std::sqrt(share_), 1.0);
-  if (share_ < 1 || calm_in_a_row_ < kLastingCalm || now < lingers_until_) return;
+  if (share_ < 1 || calm_in_a_row_ < kLastingCalm) return;
   if (evidence_ > 0 && now < confirmed_until_) return;
   rationing_ = false;
   ended_at_ = now;
 }
 
 wire::Terms AdmissionControl::terms() const {
+  constexpr double kNearlyAll = 1 - 1.0 / wire::kLucks;
+  const double afterwards = scheduler_.now() < lingers_until_ ? kNearlyAll : 1;
   const double share =
-      rationing_ ? std::clamp(share_ * relief(), kLeastShare, 1 - 1.0 / wire::kLucks) : 1;
+      rationing_ ? std::clamp(share_ * relief(), kLeastShare, kNearlyAll) : afterwards;
   const auto effort = static_cast<puzzle::Effort>(effort_now());
   return {effort, effort > 0 ? salt_ : wire::PassSalt{},
           static_cast<wire::Luck>(std::lround((1 - share) * (wire::kLucks - 1)))};

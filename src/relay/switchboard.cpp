@@ -87,8 +87,8 @@ Duration Switchboard::queue_for(std::size_t position, const Channel& channel) co
 TermsInForce Switchboard::terms_for(const Channel& channel) const {
   if (is_listed(channel.peer())) return {};
   wire::Terms terms = admission_.terms();
-  // The least of lotteries stops hedges, and moves to or from this guard.
-  if (origins_forks_.is_contended()) terms.least_luck = std::max<wire::Luck>(terms.least_luck, 1);
+  // Any lottery stops hedges, and moves to or from this guard. Above 1 it also says "no room".
+  if (origins_forks_.is_contended()) terms.least_luck = std::max<wire::Luck>(terms.least_luck, 2);
   return {terms, admission_.free_until()};
 }
 

@@ -96,6 +96,8 @@ bool TrunkTable::charge(const TrunkId& id, const std::optional<wire::Pass>& pass
 void TrunkTable::echo(Entry& trunk) {
   LastHop& hop = *trunk.hop;
   auto [terms, free_until] = terms_(hop.channel());
+  // That only keeps hedges off after an overload, but earlier releases would take it for one.
+  if (terms.least_luck == 1 && terms.effort == 0 && !trunk.wants_warning) terms = {};
   if (trunk.account.has_free_forks(free_until, scheduler_.now()))
     terms = {.least_luck = terms.least_luck};
   trunk.set_warned(!terms.are_free());

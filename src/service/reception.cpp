@@ -238,7 +238,7 @@ void Reception::join(Visit& visit, HostHandshake::Accepted accepted) {
   visit.dial = std::make_unique<Dial>(
       origin_, colour_, place.relay, wire::Join{place.cookie, std::move(accepted.greeting)},
       kJoinAttempts, limit, visit.handshake->hello().rendezvous_key);
-  if (visit.handshake->hello().resume) visit.dial->set_rank(Rank::kResume);
+  if (visit.introduction.preview.goes_first) visit.dial->set_rank(Rank::kResume);
   visit.dial->on_reply = [this, &visit](std::unique_ptr<Circuit> circuit, ByteSpan reply) {
     arrive(visit, std::move(circuit), reply);
   };

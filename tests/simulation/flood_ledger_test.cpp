@@ -26,7 +26,7 @@ class FloodLedger : public testing::Test {
     ledger_.open(0);
     ledger_.close(outcome, false, wait);
   }
-  std::vector<std::string> faults() const { return faults_of_flood(ledger_.summary(), true); }
+  std::vector<std::string> faults() const { return faults_of_flood(ledger_.summary(), true, true); }
 
   flood::Ledger ledger_;
 };
@@ -36,10 +36,17 @@ TEST_F(FloodLedger, ARefusalInTimeIsAReplyButDoesNotBalance) {
   EXPECT_FALSE(ledger_.balanced());
 }
 
+TEST_F(FloodLedger, ButNotWhereRelaysHaveNoLimitNorForAll) {
+  EXPECT_THAT(faults_of_flood(ledger_.summary(), true, false), ElementsAre(HasSubstr("neither")));
+  ledger_ = {};
+  end(Outcome::kOverloaded, 1s);
+  EXPECT_THAT(faults(), ElementsAre(HasSubstr("neither")));
+}
+
 TEST_F(FloodLedger, OneLateRefusalIsAFaultEvenAmongOtherFaults) {
   end(Outcome::kOverloaded, 9001ms);
   EXPECT_THAT(faults(), ElementsAre(HasSubstr("turned away late")));
-  EXPECT_EQ(faults_of_flood(ledger_.summary(), false), faults());
+  EXPECT_EQ(faults_of_flood(ledger_.summary(), false, true), faults());
 }
 
 TEST_F(FloodLedger, SoIsOneLateAnswer) {

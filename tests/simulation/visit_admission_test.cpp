@@ -3,6 +3,7 @@
 
 #include "circuit/admission.h"
 #include "small_network.h"
+#include "support/setting.h"
 
 namespace lh::sim {
 namespace {
@@ -57,32 +58,43 @@ TEST(VisitAdmission, AVisitWhoseQuestionCannotLeaveDoesNotBeginAheadOfItsTerms) 
   }
 }
 
-TEST(VisitAdmission, AClientThatWasIdleAsASurgeBeganAsksFirstUntilItHearsOfRoom) {
+// Each is warned at a random time, and later by a guard whose lottery is mild.
+TEST(VisitAdmission, ClientsThatWereIdleAsASurgeBeganAskFirstUntilTheyHearOfRoom) {
+  constexpr int kClients = 24;
   std::string scenario(kFullNetwork);
   scenario.replace(scenario.find("at_s = 5"), 8, "at_s = 5, until_s = 120");
   scenario.replace(scenario.find("duration_s = 200"), 16, "duration_s = 400");
   scenario.replace(scenario.find("rate = 70"), 9, "rate = 140");
-  Cast cast(Scenario::parse(scenario, "network"), 1);
-  const Director director(cast, false);
-  cast.fabric.run_until(cast.zero - 10s);
-  Member& client = cast.add(*cast.machines[3][0], 3, Role::kClient);
-  launch<Client>(client, {.origin = {.network = cast.network, .state = kState}});
-  Applicant applicant(client);
-  const auto begins_at_once = [&](Duration at) {
-    cast.fabric.run_until(cast.zero + at);
-    bool begun = false;
-    client.process->defer([&] {
-      applicant.apply();
-      begun = applicant.begun;
-    });
-    cast.fabric.run_until(cast.fabric.now() + 1s);
-    client.process->defer([&] { applicant.give_up(); });
-    return begun;
-  };
-  EXPECT_TRUE(begins_at_once(0s));
-  EXPECT_FALSE(begins_at_once(115s));
-  begins_at_once(395s);
-  EXPECT_TRUE(begins_at_once(398s));
+  scenario.replace(scenario.find("speed = 0.1"), 11, "speed = 1");
+  for (std::uint64_t seed = 1; seed <= setting("LH_SCHEDULES", 1); ++seed) {
+    Cast cast(Scenario::parse(scenario, "network"), seed);
+    const Director director(cast, false);
+    cast.fabric.run_until(cast.zero - 15s);
+    std::list<std::pair<Member&, Applicant>> clients;
+    while (clients.size() < kClients) {
+      Member& client = cast.add(*cast.machines[3][0], 3, Role::kClient);
+      launch<Client>(client, {.origin = {.network = cast.network, .state = kState}});
+      clients.emplace_back(client, client);
+    }
+    const auto asking_first = [&](Duration at) {
+      cast.fabric.run_until(cast.zero + at);
+      int asking = 0;
+      for (auto& client : clients) {
+        client.first.process->defer([&asking, &applicant = client.second] {
+          applicant.apply();
+          asking += applicant.begun ? 0 : 1;
+        });
+      }
+      cast.fabric.run_until(cast.fabric.now() + 1s);
+      for (auto& client : clients)
+        client.first.process->defer([&applicant = client.second] { applicant.give_up(); });
+      return asking;
+    };
+    EXPECT_EQ(asking_first(0s), 0) << seed;
+    EXPECT_GE(asking_first(115s), kClients / 4) << seed;
+    asking_first(395s);
+    EXPECT_EQ(asking_first(398s), 0) << seed;
+  }
 }
 
 TEST(VisitAdmission, AVisitBeginsThoughTheTrunkThatItIsPayingOnRetires) {

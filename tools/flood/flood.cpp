@@ -189,7 +189,12 @@ void Flood::await_point(Shot& shot) {
 void Flood::await_reply(Shot& shot) {
   shot.limit.start(kGiveUpAfter, [this, &shot] {
     const auto give_up = [this, &shot] { finish(shot, Outcome::kSilent); };
-    if (!shot.reached_point) return give_up();
+    if (!shot.reached_point) {
+      // One that went on after a refusal may only just have left, and has its time from then.
+      const bool went_on = shot.introduction->settled && shot.introducer->has_left();
+      if (went_on && !std::exchange(shot.introduction->has_left, true)) return await_reply(shot);
+      return give_up();
+    }
     // The introduction has had no reply in time, but the point's own time counts from its arrival.
     if (!std::exchange(shot.introduction->settled, true))
       ledger_.close(Outcome::kSilent, shot.effort > 0, loop_.now() - shot.introduction->sent);
@@ -250,9 +255,9 @@ void Flood::repeat_or_finish(Shot& shot, Outcome outcome) {
   });
 }
 
-// What never reaches a point after its introduction has had its outcome is no part of that one.
+// A try that never leaves after its introduction has had its outcome is no part of that one.
 void Flood::count_repeat(const Shot& shot, Outcome outcome) {
-  if (shot.introduction->settled && !shot.reached_point) return;
+  if (shot.introduction->settled && !shot.introducer->has_left()) return;
   ledger_.repeat(outcome, to_hex(shot.target->point.relay.bytes));
   if (is_held_back(shot)) ledger_.count_refused_repeat();
 }

@@ -222,6 +222,8 @@ bool is_calm(const Scenario& scenario, const Traffic& flood) {
 }
 
 Finding check_replies(const Cast& cast) {
+  const bool limited = std::ranges::any_of(
+      cast.scenario.machines, [](const MachineGroup& group) { return group.relay_mbit > 0; });
   Finding finding;
   for (const Member& member : cast.members) {
     for (const auto& [place, ledger] : member.history.floods) {
@@ -234,7 +236,7 @@ Finding check_replies(const Cast& cast) {
         continue;
       }
       finding.judge("", ledger.at("sent"));
-      for (const auto& fault : faults_of_flood(ledger, is_calm(cast.scenario, flood)))
+      for (const auto& fault : faults_of_flood(ledger, is_calm(cast.scenario, flood), limited))
         broken(fault);
     }
   }
@@ -323,7 +325,7 @@ void check_log_line(const Cast& cast, History& history, std::string_view line) {
   if (holds_origin(cast, line)) history.leaks.emplace_back(line);
 }
 
-std::vector<std::string> faults_of_flood(const Json& ledger, bool calm) {
+std::vector<std::string> faults_of_flood(const Json& ledger, bool calm, bool relays_are_limited) {
   const auto count = [&](const char* key) { return ledger.at(key).get<std::uint64_t>(); };
   std::vector<std::string> faults;
   if (count("surplus") > 0) faults.emplace_back("some were answered twice");
@@ -334,8 +336,9 @@ std::vector<std::string> faults_of_flood(const Json& ledger, bool calm) {
   if (!calm) return faults;
   std::uint64_t repeats = 0;
   for (const Json& each : ledger.at("repeated")) repeats += each.get<std::uint64_t>();
-  if (count("sent") == 0 || repeats != count("repeats_refused_by_guards") ||
-      count("served") + count("busy") + count("overloaded") != count("sent")) {
+  const std::uint64_t answered = count("served") + count("busy");
+  if (answered == 0 || repeats != (relays_are_limited ? count("repeats_refused_by_guards") : 0) ||
+      answered + (relays_are_limited ? count("overloaded") : 0) != count("sent")) {
     faults.emplace_back("some were neither served, told busy nor turned away");
   }
   if (ledger.at("wait_s").at("max") > kLongestIntroduction)

@@ -10,4 +10,4 @@
 
 **Cost.** One cell for each client's trunk in a long overload, and one round trip for each client's first visit after it. Behind a bridge or an older guard there is no warning.
 
-**Tests.** `VisitAdmission.AClientThatWasIdleAsASurgeBeganAsksFirstUntilItHearsOfRoom`, and `PassesTest.OnlyATrunkThatAskedForItIsWarnedOfALottery`.
+**Tests.** `VisitAdmission.ClientsThatWereIdleAsASurgeBeganAskFirstUntilTheyHearOfRoom`, and `PassesTest.OnlyATrunkThatAskedForItIsWarnedOfALottery`.

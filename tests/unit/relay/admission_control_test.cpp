@@ -89,7 +89,8 @@ TEST_F(AdmissionControlTest, AfterALongSurgeItDoesSoForMinutesButNotForGood) {
   const std::uint64_t polls = polls_;
   for (int seconds = 30; seconds < 2 * 60; ++seconds, clock_.advance(1s))
     ASSERT_EQ(control_.terms().least_luck, 1) << seconds;
-  EXPECT_LT(polls_ - polls, 120U);
+  EXPECT_LT(polls_ - polls, 20U);
+  EXPECT_EQ(control_.terms().effort, 0);
   clock_.advance(4min + 30s);
   EXPECT_EQ(control_.terms().least_luck, 0);
 }

@@ -123,6 +123,36 @@ TEST_F(PassesTest, OnlyATrunkThatAskedForItIsWarnedOfALottery) {
     EXPECT_TRUE(trunk.messages.empty() || trunk.messages == std::vector<Bytes>(1));
 }
 
+TEST_F(PassesTest, TheLeastLotteryIsNoWordOfAnOverload) {
+  wire::Terms stated;
+  TrunkTable table(
+      loop_, [](std::size_t, const Channel&) { return Duration(); },
+      [&](const Channel&) { return TermsInForce{stated}; });
+  std::list<Arrival> arrivals;
+  nodes_[0]->links.serve(Topic::kCircuit, [&](std::unique_ptr<Channel> channel) {
+    Arrival& arrival = arrivals.emplace_back(table, std::move(channel));
+    arrival.on_create = [&](wire::Create& create, std::size_t /*size*/) {
+      auto from = arrival.take_channel();
+      const auto link = from->link_transcript().value();
+      auto handshake = noise::Responder::read(
+          wire::hop_suite(0), noise::Pattern::kNk, bytes_of(wire::kHopPrologue),
+          *nodes_[0]->keys.find(create.key_hint), create.handshake);
+      table.add(std::make_unique<LastHop>(std::move(from), 0, std::move(handshake.value())),
+                link.bytes, context_.yields);
+    };
+  });
+  for (const bool asks_for_warning : {false, true}) {
+    drop_trunks();
+    context_.yields = asks_for_warning;
+    stated.least_luck = 1;
+    EXPECT_EQ(terms().least_luck, asks_for_warning ? 1 : 0);
+    EXPECT_FALSE(guard_trunk().holds_back());
+    stated.least_luck = 2;
+    terms();
+    EXPECT_TRUE(guard_trunk().holds_back());
+  }
+}
+
 TEST_F(PassesTest, NoUserAndNoPinnableRelayMakesAGuardPoll) {
   for (int i = 0; i < 50; ++i) ASSERT_TRUE(answers(Watched(build({0, 1, 2}, wire::Forward{}))));
   terms(0);
