@@ -64,11 +64,13 @@ Json Acknowledgement::json() const {
           {"acknowledged_by", std::move(seats)}};
 }
 
-Publication::Publication(const PublicationContext& context, TollPayer& payer, Bytes descriptor)
+Publication::Publication(const PublicationContext& context, TollPayer& payer, Bytes descriptor,
+ const wire::SkippedCounts& skipped)
     : context_(context),
       payer_(payer),
       descriptor_(std::move(descriptor)),
       digest_(descriptor_digest(descriptor_)),
+      skipped_(skipped),
       started_(context.scheduler.now()),
       timer_(context.scheduler),
       review_(context.scheduler),
@@ -425,8 +427,9 @@ Bytes Publication::encode_for(Holder& holder, Request request) {
   if (request == Request::kAudit)
     return wire::encode<wire::DirectoryRequest>(wire::AuditDescriptor{seating_.arc.ring, key_});
   holder.offered = solved();
-  return wire::encode<wire::DirectoryRequest>(
-      wire::PutDescriptor{seating_.arc.ring.derived, descriptor_, solution()});
+  wire::PutDescriptor put{seating_.arc.ring.derived, descriptor_, solution()};
+  if (skipped_.below > 0) put.extensions.set(skipped_);
+  return wire::encode<wire::DirectoryRequest>(put);
 }
 
 void Publication::ask(Holder& holder, Request request, Haste haste) {
@@ -504,7 +507,7 @@ void Publication::take(Holder& holder, Time asked, const std::optional<Bytes>& b
   const auto* shown = reply ? std::get_if<wire::Shown>(&*reply) : nullptr;
   if (shown == nullptr || shown->descriptor == descriptor_) return;
   const auto rival = check_descriptor(shown->descriptor, key_, seating_.arc.ring.period);
-  if (rival && !precedence_.outbids(precedence_of(*rival))) on_outbid(*rival);
+  if (rival && !skipped_.lets_replace(precedence_, precedence_of(*rival))) on_outbid(*rival);
 }
 
 std::vector<NodeId> Publication::holders() const {

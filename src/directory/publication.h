@@ -57,7 +57,8 @@ struct PublicationContext {
 class Publication {
  public:
   // The payer is that period's, and must outlive it.
-  Publication(const PublicationContext& context, TollPayer& payer, Bytes descriptor);
+  Publication(const PublicationContext& context, TollPayer& payer, Bytes descriptor,
+              const wire::SkippedCounts& skipped);
   Publication(const Publication&) = delete;
   Publication& operator=(const Publication&) = delete;
   ~Publication() { payer_.rest(); }
@@ -77,7 +78,8 @@ class Publication {
   enum class Haste : std::uint8_t { kLeisurely, kPrompt };
   void audit(Haste haste = Haste::kLeisurely);
 
-  // A directory holds this valid descriptor, and so will not take ours. Its count is no lower.
+  // A directory holds this valid descriptor, and so will not take ours. Its count is no lower, or
+  // is one that was skipped.
   Callback<const wire::Descriptor&> on_outbid;
   // After any answer or change.
   Callback<> on_progress;
@@ -173,6 +175,7 @@ class Publication {
   TollPayer& payer_;
   const Bytes descriptor_;
   const Digest digest_;
+  const wire::SkippedCounts skipped_;
   wire::Precedence precedence_;
   BlindedKey key_;
   Seating seating_;

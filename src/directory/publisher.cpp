@@ -21,6 +21,10 @@ constexpr Revision kHighestRevision = std::numeric_limits<Revision>::max() / 2;
 constexpr Revision kTwinStep = 1000;
 // Time for the host of a higher twin to outbid the lower.
 constexpr Duration kTwinPause = 1s;
+// Of the clock by which a run's first count goes: far more than any host makes revisions. With the
+// offset, which hides the time of a start, they keep within the counts of an epoch.
+constexpr std::int64_t kCountsInPeriod = 200'000;
+constexpr std::uint64_t kCountOffsets = 500'000;
 
 }  // namespace
 
@@ -66,6 +70,7 @@ std::vector<SavedPublication> Publisher::saved() const {
 }
 
 void Publisher::amend(DescriptorContents contents, Readers readers) {
+  if (!contents_) started_ = context_.rings.view().now();
   contents_ = std::move(contents);
   readers_ = std::move(readers);
 }
@@ -81,6 +86,7 @@ void Publisher::stop() {
     volume.turn.reset();
     volume.publication.reset();
     volume.bids = 0;
+    volume.is_fresh = true;
   }
   report_soon();
 }
@@ -202,8 +208,15 @@ void Publisher::begin(Period period, Volume& volume) {
     return volume.wait.start(kKeyRetry, [this, period, &volume] { queue(period, volume); });
   }
   if (volume.revision == 0 && found_.first == period) volume.held = count_of(found_.second);
-  const std::uint64_t count =
-      std::max(volume.held, count_of(context_.rings.revision_base(period))) + 1;
+  const std::uint64_t known = std::max(volume.held, count_of(context_.rings.revision_base(period)));
+  // None of those can be acknowledged any more, and naming them makes a Put a cell longer.
+  if (volume.acknowledged && count_of(volume.acknowledged->revision) >= volume.skipped.below)
+    volume.skipped = {};
+  if (std::exchange(volume.is_fresh, false)) {
+    if (const std::uint64_t first = first_count(*delegation); first > known + 1)
+      volume.skipped = {known, first};
+  }
+  const std::uint64_t count = std::max(known + 1, volume.skipped.below);
   // Of its own twins the latest must win, for which a draw leaves room.
   volume.twin = count_of(volume.revision) == count;
   volume.revision =
@@ -215,8 +228,32 @@ void Publisher::begin(Period period, Volume& volume) {
                        context_.random));
 }
 
+// An earlier run may have left revisions that were never acknowledged, at seats that are silent now
+// or in a client's memory. None has counted as fast as this clock. It is 0 if no run can have, or if
+// a seat would not show what is skipped.
+std::uint64_t Publisher::first_count(const Delegation& delegation) const {
+  const RosterView& view = context_.rings.view();
+  const Period period = delegation.certificate.period;
+  const auto seating = context_.rings.locate({period}, delegation.certificate.blinded);
+  const auto shows_skipped = [&](const SeatState& seat) {
+    const RelayInfo* relay = view->find(seat.id);
+    return relay != nullptr && relay->capabilities.has(Capability::kFixes2);
+  };
+  if (!view.has_started(Capability::kFixes2) || !seating ||
+      view->ring(period)->record().announced > started_ ||
+      !std::ranges::all_of(seating->seats, shows_skipped)) {
+    return 0;
+  }
+  const Calendar calendar = context_.rings.calendar();
+  const auto ticks = (view.now() - calendar.announcement(period)) * kCountsInPeriod / calendar.length();
+  const auto offset = load<std::uint64_t>(derive(delegation.signing_seed, "first count", {}).bytes);
+  return count_of(context_.rings.revision_base(period)) + offset % kCountOffsets +
+         static_cast<std::uint64_t>(std::clamp<std::int64_t>(ticks, 0, 2 * kCountsInPeriod));
+}
+
 void Publisher::send(Period period, Volume& volume, Bytes descriptor) {
-  volume.publication = std::make_unique<Publication>(context_, volume.payer, std::move(descriptor));
+  volume.publication = std::make_unique<Publication>(context_, volume.payer, std::move(descriptor),
+ volume.skipped);
   volume.publication->on_progress = [this, &volume] { take_progress(volume); };
   volume.publication->on_outbid = [this, period, &volume](const wire::Descriptor& rival) {
     meet(period, volume, rival);
@@ -227,6 +264,10 @@ void Publisher::meet(Period period, Volume& volume, const wire::Descriptor& riva
   if (options_.superseded_by(rival)) return;
   if (rival.revision > kHighestRevision) return;
   const bool suffices = options_.merge(rival) && !volume.must_seal;
+  if (volume.skipped.has(rival.revision)) {
+    volume.skipped.above = count_of(rival.revision);
+    return begin(period, volume);
+  }
   const bool is_lower = rival.revision < volume.revision;
   volume.held = count_of(rival.revision);
   // Of two twins, only the higher one's host bids at once, or the two would never settle.

@@ -95,6 +95,10 @@ class Publisher {
     // The highest count that a directory is known to have held. The next is one above, so a rival's
     // descriptor is never passed without being shown.
     std::uint64_t held = 0;
+    // Those below its first count of this spell of publishing that it has not been shown.
+    wire::SkippedCounts skipped;
+    // It has yet to seal one in this spell.
+    bool is_fresh = true;
     // Its publication is of a descriptor that another host sealed.
     bool adopted = false;
     // `publish_now` has asked for a new revision, so no other host's will do.
@@ -127,6 +131,7 @@ class Publisher {
   Turnstile::Rank rank_of(Period period, const Volume& volume) const;
   void queue(Period period, Volume& volume);
   void begin(Period period, Volume& volume);
+  std::uint64_t first_count(const Delegation& delegation) const;
   void send(Period period, Volume& volume, Bytes descriptor);
   void meet(Period period, Volume& volume, const wire::Descriptor& rival);
   void take_progress(Volume& volume);
@@ -139,6 +144,8 @@ class Publisher {
   const PublicationContext context_;
   // Nothing while it is stopped.
   std::optional<DescriptorContents> contents_;
+  // When it last got them after having none, in network time.
+  WallTime started_{};
   Readers readers_;
   std::map<Period, Volume> volumes_;
   std::pair<Period, Revision> found_;

@@ -275,8 +275,9 @@ void DescriptorStore::add_item(Batch& batch, Write& write, Item& item) {
   const auto record = pending == batch.changes.end() ? store_.get(key) : pending->second;
   const Held held = record ? unpack(*record) : Held{};
   auto& [precedence, descriptor] = item.held;
-  const bool wins = write.source == Source::kService ? precedence.outbids(held.precedence)
-                                                     : precedence >= held.precedence;
+  const bool wins = write.source == Source::kService
+                        ? item.skipped.lets_replace(precedence, held.precedence)
+                        : precedence >= held.precedence;
   if (!held.descriptor.empty() && (!wins || descriptor == held.descriptor)) return;
   const std::uint64_t used =
       batch.used + descriptor.size() - std::min<std::uint64_t>(batch.used, held.descriptor.size());

@@ -32,6 +32,8 @@ class DescriptorStore {
     wire::ArcName arc;
     BlindedKey key;
     Held held;
+    // Only from a service.
+    wire::SkippedCounts skipped;
   };
   // What it must remember of one arc of the ring with that seed.
   struct ArcRecord {

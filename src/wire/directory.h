@@ -58,6 +58,23 @@ struct GetDescriptor {
   Extensions<> extensions;
   LH_FIELDS(ring, key, extensions)
 };
+// An extension of PutDescriptor: the counts that its host has leapt over. A directory that holds a
+// descriptor with one of them keeps that, and shows it.
+struct SkippedCounts {
+  static constexpr ExtensionTag kTag = may_ignore(1);
+  // Neither is one of them.
+  std::uint64_t above = 0;
+  std::uint64_t below = 0;
+  LH_FIELDS(above, below)
+
+  bool has(Revision revision) const {
+    return above < count_of(revision) && count_of(revision) < below;
+  }
+  // Whether a Put with these may replace `held`.
+  bool lets_replace(const Precedence& offered, const Precedence& held) const {
+    return offered.outbids(held) && (offered.generation != held.generation || !has(held.revision));
+  }
+};
 // Answered with Holding or Toll, or with Shown if it lost to another.
 struct PutDescriptor {
   bool derived = false;

@@ -66,6 +66,11 @@ def transfer(world, port):
     return True
 
 
+def last_revision(world):
+    """A forgery is 1,000 counts above it."""
+    return world.host.status()["services"][0]["revision"]
+
+
 def lie(world, kind, honest=(), byte=0):
     key = world.host.state / "keys" / "default.key"
     pids = [world.rogues.network.node(relay).pid for relay in honest]
@@ -95,7 +100,7 @@ def test_a_forged_descriptor_is_refused_and_an_honest_one_wins(world, kind, byte
     assert transfer(world, DOWNLOAD)
 
     lie(world, kind, seats[2:], byte)
-    assert world.client.ask("fetch", address)["revision"] < 1000 * REVISIONS_IN_COUNT
+    assert world.client.ask("fetch", address)["revision"] < last_revision(world) + 500 * REVISIONS_IN_COUNT
 
 
 @pytest.mark.parametrize("kind", ["changed-byte", *FORGED])
@@ -110,7 +115,8 @@ def test_a_forgery_with_no_flaw_is_accepted(world):
     """So the others are refused for the one flaw that each has."""
     client = world.lab.client(world.rogues.network)
     lie(world, "none")
-    assert client.ask("fetch", world.host.address)["revision"] > 1000 * REVISIONS_IN_COUNT
+    forged = client.ask("fetch", world.host.address)["revision"]
+    assert forged > last_revision(world) + 500 * REVISIONS_IN_COUNT
     with client.connect(world.host.address, DOWNLOAD) as stream:
         assert read_all(stream) == CONTENT
     client.stop()

@@ -1,6 +1,4 @@
 // Revisions that a fetch has given, though they were never acknowledged.
-#include <gtest/gtest-spi.h>
-
 #include "story.h"
 #include "wire/codec.h"
 
@@ -9,6 +7,9 @@ namespace {
 
 class Unacknowledged : public testing::Test, public Story {
  protected:
+  // Notices are all that there is until fixes2 starts.
+  explicit Unacknowledged(bool fixes2 = false) : Story(7, false, fixes2) {}
+
   // Only a takes the host's last revisions.
   void die_after(int revisions) {
     fill_others(true);
@@ -30,6 +31,13 @@ class Unacknowledged : public testing::Test, public Story {
     fill_others(false);
     return seen.result->found;
   }
+  Revision fetch_with_a() {
+    cut_off({f, g});
+    const Seen& seen = fetch();
+    EXPECT_EQ(outcome(seen), Outcome::kFound);
+    cut_off({});
+    return seen.result->found.revision;
+  }
   void expect_host_to_pass(const Fetched& lost) {
     ASSERT_TRUE(publishes());
     const Seen& again = look_up(
@@ -46,13 +54,16 @@ class Unacknowledged : public testing::Test, public Story {
   }
 };
 
+struct SkippedCounts : Unacknowledged {
+  SkippedCounts() : Unacknowledged(true) {}
+};
+
 TEST_F(Unacknowledged, ARestartedHostPassesWhatAFetchHasGiven) {
   die_after(8);
   expect_host_to_pass(fetch_and_lose());
 }
 
-// A known issue: the promise is expected to fail.
-TEST_F(Unacknowledged, AFetchCanGiveOneAboveWhatTheRestartedHostHadAcknowledged) {
+TEST_F(SkippedCounts, AFetchGivesWhatTheRestartedHostHadAcknowledged) {
   die_after(8);
   fill_others(false);
   cut_off({a});
@@ -60,8 +71,7 @@ TEST_F(Unacknowledged, AFetchCanGiveOneAboveWhatTheRestartedHostHadAcknowledged)
   cut_off({f, g});
   const Seen& seen = fetch();
   ASSERT_EQ(outcome(seen), Outcome::kFound);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(seen.result->found.revision, acknowledged(period())),
-                          "acknowledged");
+  EXPECT_EQ(seen.result->found.revision, acknowledged(period()));
 }
 
 TEST_F(Unacknowledged, EvenIfEverySeatRestartsFirst) {
@@ -73,8 +83,7 @@ TEST_F(Unacknowledged, EvenIfEverySeatRestartsFirst) {
   expect_host_to_pass(lost);
 }
 
-// A known issue: the promise is expected to fail.
-TEST_F(Unacknowledged, OneCanOutlastTheAuditsIfFullSeatsRestart) {
+TEST_F(SkippedCounts, AHostPassesWhatAFetchHasGivenThoughEveryNoticeIsLost) {
   die_after(8);
   const Fetched lost = fetch_and_lose();
   // Or a spare holder of the revision would succeed a.
@@ -82,15 +91,42 @@ TEST_F(Unacknowledged, OneCanOutlastTheAuditsIfFullSeatsRestart) {
   // Before any has found that its disk works again.
   restart_intact({b, c, d, e, f, g});
   settle();
+  expect_host_to_pass(lost);
+}
+
+TEST_F(SkippedCounts, EachOfSeveralRunsPassesTheLast) {
+  Revision last = 0;
+  for (int runs = 0; runs < 5; ++runs) {
+    die_after(8);
+    last = fetch_with_a();
+    EXPECT_GT(last, acknowledged(period()));
+  }
+  fill_others(false);
+  cut_off({a});
   ASSERT_TRUE(publishes());
-  ASSERT_LT(acknowledged(period()), lost.revision);
-  run_signed(35min);
-  ASSERT_EQ(period(), lost.period);
-  const Seen& again = look_up(
-      {.service = identity.public_key(), .purpose = Lookup::Purpose::kFetch, .floor = lost});
-  ASSERT_EQ(outcome(again), Outcome::kFound);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(again.result->found.revision, acknowledged(period())),
-                          "acknowledged");
+  EXPECT_GT(acknowledged(period()), last);
+}
+
+// It may have another host's revocation, and that host would serve beside this one.
+TEST_F(SkippedCounts, NoDescriptorIsPassedWithoutBeingShown) {
+  for (const Node host : {other_host, service, other_host}) {
+    kill_host(host);
+    run(10s);
+    const Revision before = acknowledged(period());
+    rivals.clear();
+    publish(host);
+    run(3s);
+    EXPECT_GT(count_of(acknowledged(period())), count_of(before) + 100);
+    EXPECT_EQ(rivals, std::vector{before});
+  }
+}
+
+TEST_F(SkippedCounts, AreOnlyForPeriodsInWhichAnEarlierRunMayHavePublished) {
+  const Period coming = next(period());
+  run_signed(calendar().announcement(coming) - scheduler.wall());
+  announce(coming);
+  run_signed(calendar().start(coming) - scheduler.wall());
+  EXPECT_EQ(count_of(acknowledged(coming)), 1U);
 }
 
 TEST_F(Unacknowledged, NoVisitorIsGivenItByTheSeatsThatWereTold) {

@@ -22,6 +22,7 @@ World::Options options_for(std::uint64_t seed, const Schedule::Shape& shape) {
           .relays = std::size_t{shape.seats} + 4,
           .period = kPeriod,
           .into_period = seed % 3 == 0 ? near : 1s,
+          .fixes2 = shape.fixes2,
           .only_service_arcs = true};
 }
 

@@ -16,6 +16,7 @@ class Schedule {
     bool unanimous = false;
     // How many seats may be bad if one lies or runs twice.
     int most_bad = unanimous ? 0 : k - 1;
+    bool fixes2 = false;
 
     // How many may have failed, with a fetch still owed.
     int most_failed() const { return seats >= 3 * k ? k : k - 1; }

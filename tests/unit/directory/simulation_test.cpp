@@ -85,6 +85,10 @@ TEST(Simulation, KeepsThePromises) {
   EXPECT_GT(totals.counts.recoveries, totals.schedules / 16);
 }
 
+TEST(Simulation, KeepsThemOnceHostsSkipCounts) {
+  expect_promises_kept(run_schedules({.fixes2 = true}, 100));
+}
+
 TEST(Simulation, KeepsThemOnALargeRing) { expect_promises_kept(run_schedules({3, 9}, 50)); }
 
 // Races are likelier there.

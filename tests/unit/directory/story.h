@@ -12,8 +12,8 @@ class Story : public Scene {
  public:
   using Nodes = std::vector<Node>;
 
-  explicit Story(std::uint8_t width = 7, bool unanimous = false)
-      : Scene({.seats = width, .unanimous = unanimous, .only_service_arcs = true}) {
+  explicit Story(std::uint8_t width = 7, bool unanimous = false, bool fixes2 = false)
+      : Scene({.seats = width, .unanimous = unanimous, .fixes2 = fixes2, .only_service_arcs = true}) {
     fate = [this](const Message& message) {
       const auto among = [](const Nodes& nodes, Node node) {
         return std::ranges::count(nodes, node) > 0;
@@ -29,7 +29,8 @@ class Story : public Scene {
           teach(node, newest());
       }
     };
-    EXPECT_EQ(count_of(published().revision), 1U);
+    const std::uint64_t count = count_of(published().revision);
+    EXPECT_TRUE(fixes2 ? count > 1 : count == 1) << count;
   }
 
   // Holds back the requests of that kind to those nodes, and lets go any that were to others.

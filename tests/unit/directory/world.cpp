@@ -30,6 +30,7 @@ World::World(const Options& options)
     listings.emplace_back(
         wire::SetParameter{key_for(ParameterKey::kRequire, Capability::kSteady), kAtFounding});
   }
+  if (options.fixes2) listings.emplace_back(wire::SetParameter{kStartOfFixes2, kAtFounding});
   for (Node relay = 0; relay < options.relays; ++relay) {
     Machine& machine = nodes_[relay];
     nodes_[twin_of(relay)].id = machine.id = random.draw<NodeId>();
@@ -40,7 +41,8 @@ World::World(const Options& options)
                                     .incarnation = machine.incarnation,
                                     .kin = {.subnet4 = relay < 2 ? 1U : 0U},
                                     .relay_class = RelayClass::kVisible,
-                                    .directory = true});
+                                    .directory = true,
+ .capabilities = own_capability_set()});
   }
   sign(listings);
   announce(period());

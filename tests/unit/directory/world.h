@@ -50,6 +50,8 @@ class World {
     std::chrono::seconds settling = 0s;
     std::uint64_t storage_limit = 1 << 26;
     TollStage steady = TollStage::kSteadyStarted;
+    // Whether it has started. A host then begins with a count that goes by the clock.
+    bool fixes2 = false;
     // Relays take up no seat on an arc that the service is not on, to save time.
     bool only_service_arcs = false;
   };
