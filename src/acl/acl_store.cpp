@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "acl/stored_decisions.h"
+#include "base/disk_hold.h"
 #include "base/error.h"
 #include "base/log.h"
 #include "crypto/client_key_text.h"
@@ -13,17 +14,24 @@ namespace {
 
 // After the list of names has been written, and within the time that a command waits.
 constexpr Duration kLongestWrite = 15s;
+constexpr Duration kStoredPoll = 1s;
 
 Digest digest_of(ByteSpan content) { return hash("stored clients", {content}); }
 
 }  // namespace
 
-AclStore::File::File(Scheduler& scheduler, Path path, ByteSpan content)
-    : saved(scheduler, std::move(path)), held(digest_of(content)) {}
+AclStore::File::File(Scheduler& its_scheduler, Path path, ByteSpan content)
+    : scheduler(its_scheduler), saved(scheduler, std::move(path)), held(digest_of(content)) {}
 
 void AclStore::File::keep(Bytes content) {
   const Digest digest = digest_of(content);
-  if (std::exchange(held, digest) != digest) saved.save(std::move(content));
+  if (std::exchange(held, digest) == digest) return;
+  if (saved.settled()) heard = scheduler.now();
+  saved.save(std::move(content), [this](const auto& /*failure*/) { heard = scheduler.now(); });
+}
+
+bool AclStore::File::hangs() const {
+  return !saved.settled() && !is_disk_held(scheduler) && scheduler.now() > heard + kDiskHungAfter;
 }
 
 AclStore::AclStore(Scheduler& scheduler, Random& random, const Path& state, std::string service)
@@ -64,7 +72,10 @@ void AclStore::configure(StoredService& found, bool on_trial) {
     record_->set_service(found.identity->key());
     record_->restore(copied);
     for (const std::uint32_t host : met) record_->note_hearsay(host);
-    for (const NamedClient& client : found.refused) record_->restore_refusal(client);
+    for (const NamedClient& client : found.refused) {
+      record_->restore_refusal(client);
+      marked_.push_back(client.key);
+    }
   }
   record_->set_generation(found.identity->terms().generation, scheduler_.wall());
   if (restores && !state_.empty()) record_->drop_doubted_except(found.revoked);
@@ -111,6 +122,7 @@ void AclStore::review() {
   }
   store();
   note_refusals(struck);
+  remove_refusal_files();
   on_change();
 }
 
@@ -124,9 +136,23 @@ void AclStore::note_refusals(const ClientKeys& struck) {
       run_on_disk(
           scheduler_, [file = refusal_file(state_, service_, key)] { (void)create_file(file, {}); },
           [](const auto& /*failure*/) {});
+      marked_.push_back(key);
+      remove_refusal_files();
     };
     run_on_disk(
         scheduler_, [] {}, lifetime_.guard(tried));
+  }
+}
+
+// Release 0.5.0 does not know them, so one that stayed could undo an `allow` that was made there.
+void AclStore::remove_refusal_files() {
+  if (marked_.empty()) return;
+  if (on_trial_ || !record_->is_stored())
+    return unmark_.start(kStoredPoll, [this] { remove_refusal_files(); });
+  for (const DhPublic& key : std::exchange(marked_, {})) {
+    run_on_disk(
+        scheduler_, [file = refusal_file(state_, service_, key)] { remove_file(file); },
+        [](const auto& /*failure*/) {});
   }
 }
 
@@ -278,6 +304,7 @@ bool AclStore::settled() const {
 std::optional<std::string> AclStore::disk_trouble() const {
   std::optional<std::string> failure = list_.failure();
   if (!failure && record_file_) failure = record_file_->saved.failure();
+  if (!failure && record_file_ && record_file_->hangs()) failure = kDiskHung;
   if (!failure) return std::nullopt;
   return "its list of clients is not stored, so a restart could let in one that was shut out: " +
          *failure;

@@ -43,10 +43,14 @@ class AclStore {
  private:
   // Written only when its content changes.
   struct File {
-    File(Scheduler& scheduler, Path path, ByteSpan content);
+    File(Scheduler& its_scheduler, Path path, ByteSpan content);
     void keep(Bytes content);
+    bool hangs() const;
+    Scheduler& scheduler;
     SavedFile saved;
     Digest held;
+    // While a write is under way: when the disk last ended one, or was given the first.
+    Time heard{};
   };
 
   void check_allow(const NamedClient& client) const;
@@ -58,6 +62,7 @@ class AclStore {
   void store_hosts_alone();
   void lift(const DhPublic& key);
   void note_refusals(const ClientKeys& struck);
+  void remove_refusal_files();
   void when_stored(const DiskDone& done);
 
   Scheduler& scheduler_;
@@ -77,6 +82,9 @@ class AclStore {
   std::uint64_t reviewed_ = 0;
   // Those whom it has shut out, and not let in since.
   ClientKeys refused_;
+  // Those that may have a `refusal_file`, which is needed only until the record is stored.
+  ClientKeys marked_;
+  Timer unmark_{scheduler_};
   // Calls of `when_stored` that have had no answer.
   std::size_t waiting_ = 0;
   std::unique_ptr<File> record_file_, revoked_file_, hosts_file_;

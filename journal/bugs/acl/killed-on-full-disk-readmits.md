@@ -6,7 +6,7 @@
 
 **Cause.** Every record of a revocation needed room on the disk.
 
-**Fix.** When the record cannot be written, the host makes an empty file, `NAME.refused-HASH`, for each client that it has shut out. A start keeps such a client out, and `revoke` can be repeated by name. Only `allow` removes the file.
+**Fix.** When the record cannot be written, the host makes an empty file, `NAME.refused-HASH`, for each client that it has shut out. A start keeps such a client out, and `revoke` can be repeated by name. The file [is removed](old-refusal-undoes-allow.md) once the record is stored, or by `allow`.
 
 **Considered.** Deleting the list needs no room either, but loses every client. A label with the revocation in its name needs the folder to be listed for each service. Making a new revocation at the start could undo an `allow` on another host.
 
