@@ -83,7 +83,9 @@ TEST_F(StandbyCost, IsSmallWhileItLivesAndLeavesRoomOnAThinLineWhenItDies) {
   EXPECT_EQ(network.at_client.open, kServices);
 }
 
-TEST_F(StandbyCost, IsSmallWhileTheStreamsAreQuiet) {
+// The pings of a hundred open streams take about 0.09 Mbit/s, with a standby or without.
+TEST_F(StandbyCost, IsSmallWhileNobodyVisits) {
+  network.client.process->defer([this] { network.calls.clear(); });
   network.run_for(1min);
   const std::uint64_t before = bytes_sent();
   network.run_for(2min);

@@ -45,6 +45,6 @@ If the quorum has no descriptor at all, a fetch says `no_quorum`. It used to giv
 
 **Bounds.** A fetch whose 25 s end while it is telling gives its result anyway, since that is owed. Three of the seats that knew must not all lose the notice before the host returns: by lying, a lost disk, replacement, running 0.4.0, or a flood of 256 other notices.
 A host that was acknowledged *before* the fetch, without ever hearing the one holder, passes the revision at an audit, and those are up to 30 minutes apart. Each asks one seat, which may not have been told: with the holder lost and the roster's seats unchanged, 13 of 40 simulated runs took longer, and the worst 77 minutes. No fetch can avoid that case,
-since beside two silent seats it looks just like an acknowledged revision that two liars hide.
+since beside two silent seats it looks just like an acknowledged revision that two liars hide. Once `fixes2` has started, the host avoids it by [skipping counts](../../skipped-counts.md).
 
 **Test.** `Unacknowledged.*` and `test_seats.py::test_a_host_passes_a_revision_that_was_fetched_but_never_acknowledged`. The first of those is the story that was expected to fail, and the last fails on 0.4.0.

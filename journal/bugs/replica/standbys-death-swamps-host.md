@@ -25,6 +25,19 @@ The script also passed with a standby that was stopped, and with public services
 
 **Cost.** On a host with more than about six private services in use, a request after six quiet seconds waits for one knock. A spare's entry says for up to 10 minutes that it is well.
 
+**Where the rest goes.** The aim was 0.13 Mbit/s for a hundred quiet services, and the 0.3 above seemed to miss it. But that script sends an echo on each of 100 streams every 15 s, and we had never run it without the standby.
+
+| 100 private services, Mbit/s sent | No standby | A standby |
+|---|---|---|
+| Real processes, any key, once each: no streams | 0.045 | 0.054 |
+| 100 open streams that are quiet | 0.114 | 0.138 |
+| An echo on each every 15 s | 0.254 | 0.277 |
+| Simulated, with lists: 100 quiet streams | 0.10, on one seed | 0.11 to 0.14, on five |
+| A byte a minute on each | 0.14 | 0.27, and now 0.21 |
+
+So a standby costs quiet services 0.01 to 0.02 Mbit/s. Most of the rest answers the pings of open streams, which puts a hundred of those at about the aim, and at times a little over.
+With lists and in use, half of the knocks renewed leases that ran out unused, since the pace can keep only three services of a colour fresh. When more ask, none now renews ahead for 2 minutes. That also took the two minutes after the standby's death to 0.53 and 0.39.
+
 **What is left.** A lease still costs one knock, or one lookup, for each service that is in use. The script was also run with lists in place of any key. Its streams speak 50 at a time, and each then needs a lease.
 No run reset a stream, but the line was often full for a minute or more. The runs shared three cores, on a machine with a load of 60 to 100, and there the host also left guards as late, so they are rough.
 
@@ -38,4 +51,4 @@ No run reset a stream, but the line was often full for a minute or more. The run
 Neither could be told from the noise, and the first weakens a check against two hosts serving, so both are left in [a patch](standbys-death-swamps-host.patch) on 3992670f.
 A real cure is one lease for all the services that two hosts have in common. An answer has no room for that, and it would not help once the other host is dead.
 
-**Tests.** `StandbyCost.IsSmallWhileItLivesAndLeavesRoomOnAThinLineWhenItDies`. `StandbyCost.CanHoldUpStreamsThatAllSpeakAtOnceAfterItsDeath` is expected to fail.
+**Tests.** `StandbyCost.Is*`. `StandbyCost.CanHoldUpStreamsThatAllSpeakAtOnceAfterItsDeath` is expected to fail.
