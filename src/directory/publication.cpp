@@ -65,7 +65,7 @@ Json Acknowledgement::json() const {
 }
 
 Publication::Publication(const PublicationContext& context, TollPayer& payer, Bytes descriptor,
- const wire::SkippedCounts& skipped)
+                         const wire::SkippedCounts& skipped)
     : context_(context),
       payer_(payer),
       descriptor_(std::move(descriptor)),

@@ -229,8 +229,8 @@ void Publisher::begin(Period period, Volume& volume) {
 }
 
 // An earlier run may have left revisions that were never acknowledged, at seats that are silent now
-// or in a client's memory. None has counted as fast as this clock. It is 0 if no run can have, or if
-// a seat would not show what is skipped.
+// or in a client's memory. None has counted as fast as this clock. It is 0 if no run can have, or
+// if a seat would not show what is skipped.
 std::uint64_t Publisher::first_count(const Delegation& delegation) const {
   const RosterView& view = context_.rings.view();
   const Period period = delegation.certificate.period;
@@ -245,15 +245,16 @@ std::uint64_t Publisher::first_count(const Delegation& delegation) const {
     return 0;
   }
   const Calendar calendar = context_.rings.calendar();
-  const auto ticks = (view.now() - calendar.announcement(period)) * kCountsInPeriod / calendar.length();
+  const auto ticks =
+      (view.now() - calendar.announcement(period)) * kCountsInPeriod / calendar.length();
   const auto offset = load<std::uint64_t>(derive(delegation.signing_seed, "first count", {}).bytes);
   return count_of(context_.rings.revision_base(period)) + offset % kCountOffsets +
          static_cast<std::uint64_t>(std::clamp<std::int64_t>(ticks, 0, 2 * kCountsInPeriod));
 }
 
 void Publisher::send(Period period, Volume& volume, Bytes descriptor) {
-  volume.publication = std::make_unique<Publication>(context_, volume.payer, std::move(descriptor),
- volume.skipped);
+  volume.publication =
+      std::make_unique<Publication>(context_, volume.payer, std::move(descriptor), volume.skipped);
   volume.publication->on_progress = [this, &volume] { take_progress(volume); };
   volume.publication->on_outbid = [this, period, &volume](const wire::Descriptor& rival) {
     meet(period, volume, rival);

@@ -257,8 +257,11 @@ void Directory::put(const wire::PutDescriptor& offer, const Reply& reply) {
   if (const auto refusal = refuse_space(offer, held.size(), challenge)) return reply(*refusal);
   if (held != offer.descriptor && !is_signed(*descriptor)) return reply(wire::Declined::kInvalid);
 
-  DescriptorStore::Item item{seating->arc, key, {precedence_of(*descriptor), offer.descriptor},
- offer.extensions.get<wire::SkippedCounts>().value_or(wire::SkippedCounts{})};
+  DescriptorStore::Item item{
+      seating->arc,
+      key,
+      DescriptorStore::Held{precedence_of(*descriptor), offer.descriptor},
+      offer.extensions.get<wire::SkippedCounts>().value_or(wire::SkippedCounts{})};
   const std::size_t growth =
       offer.descriptor.size() - std::min(offer.descriptor.size(), held.size());
   growing_ += growth;

@@ -85,8 +85,11 @@ TEST_F(StandbyCost, IsSmallWhileItLivesAndLeavesRoomOnAThinLineWhenItDies) {
 
 // The pings of a hundred open streams take about 0.09 Mbit/s, with a standby or without.
 TEST_F(StandbyCost, IsSmallWhileNobodyVisits) {
-  network.client.process->defer([this] { network.calls.clear(); });
+  network.client.process->defer([this] {
+    for (Talker* talker : std::list(network.at_client.talkers)) talker->crash();
+  });
   network.run_for(1min);
+  ASSERT_EQ(network.at_host.open, 0);
   const std::uint64_t before = bytes_sent();
   network.run_for(2min);
   EXPECT_LT(static_cast<double>(bytes_sent() - before) * 8e-6 / 120, 0.13);

@@ -100,7 +100,8 @@ def test_a_forged_descriptor_is_refused_and_an_honest_one_wins(world, kind, byte
     assert transfer(world, DOWNLOAD)
 
     lie(world, kind, seats[2:], byte)
-    assert world.client.ask("fetch", address)["revision"] < last_revision(world) + 500 * REVISIONS_IN_COUNT
+    fetched = world.client.ask("fetch", address)["revision"]
+    assert fetched < last_revision(world) + 500 * REVISIONS_IN_COUNT
 
 
 @pytest.mark.parametrize("kind", ["changed-byte", *FORGED])

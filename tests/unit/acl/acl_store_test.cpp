@@ -36,7 +36,8 @@ class StoredRevocation : public testing::Test {
 
   void start() {
     store.emplace(scheduler, random, state, "ssh");
-    StoredServices found{{.config = {.name = "ssh", .clients = ClientKeys{alice}}, .configured = true}};
+    StoredServices found{
+        {.config = {.name = "ssh", .clients = ClientKeys{alice}}, .configured = true}};
     read_keys_and_clients(state, 4h, found);
     store_keys(state, found);
     store->configure(found.front(), false);

@@ -13,7 +13,8 @@ class Story : public Scene {
   using Nodes = std::vector<Node>;
 
   explicit Story(std::uint8_t width = 7, bool unanimous = false, bool fixes2 = false)
-      : Scene({.seats = width, .unanimous = unanimous, .fixes2 = fixes2, .only_service_arcs = true}) {
+      : Scene(
+            {.seats = width, .unanimous = unanimous, .fixes2 = fixes2, .only_service_arcs = true}) {
     fate = [this](const Message& message) {
       const auto among = [](const Nodes& nodes, Node node) {
         return std::ranges::count(nodes, node) > 0;

@@ -42,7 +42,7 @@ World::World(const Options& options)
                                     .kin = {.subnet4 = relay < 2 ? 1U : 0U},
                                     .relay_class = RelayClass::kVisible,
                                     .directory = true,
- .capabilities = own_capability_set()});
+                                    .capabilities = own_capability_set()});
   }
   sign(listings);
   announce(period());
