@@ -97,6 +97,8 @@ Of 16 downloads on 16 and 1 Mbit/s, the slowest got a quarter of the quickest's 
 On those eight, 16 new connections were all open in 1.5 to 3.3 s, and with 0.4.1's window in 1.8 to 12.5. The first 50 ms of the two gaps are not allowed for, so an ordinary path is as it was:
 with them, strangers' p99 beside transfers was higher on three simulated seeds of four.
 
+In 2 runs of 120, a session still had two shares. In the one that we traced, the link's queue had drained for a second, and both looks fell within that. So a session now remembers a queue for 3 s.
+
 ## Until `steady` starts
 
 A peer can measure a window, so the new one told it the release. So did the order of streams, the gentleness beside a chat, a new session beside a backlog, the answer to Purge,

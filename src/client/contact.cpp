@@ -266,9 +266,12 @@ void Contact::stop_resuming() {
 }
 
 // A second circuit would share that link, and only take a second share from the other sessions.
-bool Contact::link_to_guard_is_full() const {
-  return !tunnel_->is_legacy() &&
-         visits_.origin().has_queue_to_guard(other(colour_of(visitor_.service)));
+bool Contact::link_to_guard_is_full() {
+  // The queue of a full link drains now and then.
+  constexpr Duration kQueueRemembered = 3s;
+  if (tunnel_->is_legacy()) return false;
+  if (visits_.origin().has_queue_to_guard(other(colour_of(visitor_.service)))) queue_seen_ = now();
+  return queue_seen_ > now() - kQueueRemembered;
 }
 
 void Contact::seek_second_circuit() {

@@ -55,7 +55,7 @@ class Contact {
   Fetched way_back() const;
   void resume_failed(const Failure& failure, Visit::Run if_draining);
   void stop_resuming();
-  bool link_to_guard_is_full() const;
+  bool link_to_guard_is_full();
   void seek_second_circuit();
   void leave_clogged_circuit();
   void move_to(Meeting& meeting);
@@ -86,6 +86,8 @@ class Contact {
   // For one that is to replace it. Unlike a resume, it goes on when the old circuit speaks.
   std::unique_ptr<Visit> leaving_visit_;
   Hedger::Series second_circuits_;
+  // On the link to its guard.
+  Time queue_seen_ = Time::min();
   // The session's instance, and its entry in the descriptor by which it was last met.
   InstanceId instance_;
   Fetched home_;
