@@ -258,9 +258,7 @@ void Directory::put(const wire::PutDescriptor& offer, const Reply& reply) {
   if (held != offer.descriptor && !is_signed(*descriptor)) return reply(wire::Declined::kInvalid);
 
   DescriptorStore::Item item{
-      seating->arc,
-      key,
-      DescriptorStore::Held{precedence_of(*descriptor), offer.descriptor},
+      seating->arc, key, DescriptorStore::Held{precedence_of(*descriptor), offer.descriptor},
       offer.extensions.get<wire::SkippedCounts>().value_or(wire::SkippedCounts{})};
   const std::size_t growth =
       offer.descriptor.size() - std::min(offer.descriptor.size(), held.size());
