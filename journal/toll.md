@@ -112,11 +112,30 @@ For a rollover, the directories were restarted a quarter full, so every descript
 | Their median, p99 and slowest | 0.013, 0.047, 0.10 s | 0.032, 1.08, 1.82 s |
 | The open stream's longest stall | 0.03 s | 1.2 s |
 
-**10,000 services were not seen through a whole rollover.** That is about three core-hours, and the run had seven minutes of a shortened period. It shows only that a host with 9,000 tolls owed goes on serving.
+The larger run had only seven minutes for about three core-hours of work, and [was repeated at full length](#a-whole-rollover). It shows only that a host with 9,000 tolls owed goes on serving.
 After the rollover `status` called the unpaid services unreachable, and visits reached them by the last period's descriptors. Those would have expired 206 s after it.
 
 The smaller run has the rate at which 10,000 services fall due in a period of four hours: 1.5 a second, for 112 minutes. It kept up on 1.3 cores. The larger solved 2.3 a second, so by arithmetic it needs 72 of those minutes.
 At its end `status` gave 52 to 74 minutes for the 9,000 that were left, where that rate makes it 65.
+
+#### A whole rollover
+
+Real processes, once: the same network, with a period of 3 h 2 min, and a host with 10,000 services and `--threads 4`. All shared three cores of a Xeon, on which simulations and other tests also ran for much of the time.
+The directories were a quarter full at the start, and 39 to 62% full at the end, so every toll was 13.
+
+| | |
+|---|---|
+| From the ring's announcement to the last moment for publishing; to the rollover | 83 min; 91 min |
+| Acknowledged for the next period | **All 10,000,** between 577 and 395 s before the rollover. The last fell due 450 s before it |
+| Most tolls owed, in samples 3 minutes apart | 185, while other tests had the cores |
+| The host's CPU meanwhile; of that, its loop | About 10,500 s; about 700 s |
+| For each toll, off the loop; 8,192 tries at 0.121 ms | 0.98 s; 0.99 s |
+| Visits served, until 90 s after the rollover | 27,596 of 27,596 |
+| Their median, p99 and slowest | 0.020, 1.04, 2.68 s |
+| The open stream's longest stall | 2.2 s |
+
+So the host is as quick as its tolls allow, and the time is set by when they fall due. With a period of four hours they fall due over 112 minutes, and 9,800 core-seconds are 1.5 cores, beside 0.14 for the loop.
+Two threads, which is the least that a host has, need 82 of those minutes. One core would need 163, and so would miss even the old descriptors' expiry.
 
 ThreadSanitizer reported nothing in a host that paid for 150 services, dropped 50 in a reload and was stopped with 78 owed.
 
