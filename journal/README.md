@@ -170,6 +170,7 @@ and what went wrong. Today's figures are under `docs/`.
 | [fork-pacer](fork-pacer.md) | One class paces what an origin sends a guard that has refused it |
 | [who-says-busy](who-says-busy.md) | One class says `busy`, and only of the host's own resources |
 | [late-resumes](late-resumes.md) | Why an overload reset streams, and resumes that outlast a queue |
+| [skipped-counts](skipped-counts.md) | A restarted host counts its revisions from a clock, and names the counts that it skips |
 | [bounds](bounds.md) | What bounds each queue and what ends it, and memory, files and traffic at ten times the load |
 | [past-capacity-on-real-machines](past-capacity-on-real-machines.md) | 64 machines at seven times their capacity, before and after the cure |
 | [whole-target-0.5.0](whole-target-0.5.0.md) | The whole target on 450 and 490 workers, with 2% of the relays throttled |

@@ -25,4 +25,17 @@ Each file in [bugs/](bugs/) gives its own fix's cost. This is their sum on a hea
 
 So only a download that the processor limits is slower, by about 15% through the proxies, whose backends are on TCP. The library's is not, which points at [the smaller window on loopback](steady-progress.md#waking-the-writer). That was not tried alone.
 
+## With the cures for overloads and starved guards
+
+The same method at dd447f21, with `--mib 170 --visits 9`, and `--mib 5` on the 50 ms links. In the third run the virtual CPUs waited 12 s for real ones with 0.5.0, and **139 s** with the fixes, so that pair says little.
+
+| The range over the four ways, in each run | 0.5.0 | dd447f21 |
+|---|---|---|
+| No delay: a download, MiB/s | 253 to 314; 272 to 330; 262 to 295 | 308 to 363; 291 to 349; 60 to 62 |
+| A first visit, ms | 7.8 to 9.2; 7.0 to 8.7; 8.0 to 9.3 | 6.6 to 8.7; 5.5 to 7.8; 13 to 16 |
+| 50 ms links: a first visit, ms | 957 to 1,007; 963 to 1,014; 977 to 1,059 | 959 to 1,063; 958 to 1,014; 986 to 1,039 |
+| A download, MiB/s | 1.9 to 3.5; 2.7 to 3.5; 2.6 to 3.2 | 2.7 to 3.4; 2.7 to 3.5; 2.7 to 3.5 |
+
+So a calm visit is no slower, and the 15% did not repeat.
+
 **Not measured:** a request on a session that has been quiet for over 10 s, which takes one more round trip by count; forwards, `run` and `browse`; and an idle node's memory, now that libgcrypt starts with the loop.

@@ -107,7 +107,7 @@ wire::HopRequest Circuit::request_for(std::size_t position, wire::HopRole role) 
   if (context_.is_steady() && (introduces || std::holds_alternative<wire::Forward>(request.role)))
     request.extensions.set(wire::TellIfLate{});
   // A later hop would learn this node's release from it.
-  if (context_.yields && position == 0 && context_.entrance == 0)
+  if (context_.yields && position == 0 && context_.entrance == 0 && context_.has_fixes2())
     request.extensions.set(wire::WarnOfLottery{});
   return request;
 }

@@ -63,6 +63,8 @@ struct CircuitContext {
   // Whether Capability::kSteady has started. Until then no vanguard is judged late, and no hop is
   // asked for the late signal.
   std::function<bool()> is_steady = [] { return true; };
+  // Whether Capability::kFixes2 has. Until then no guard is asked to warn of a lottery.
+  std::function<bool()> has_fixes2 = [] { return true; };
   // An echo has left for a guard or a vanguard, after that long in this node; and one is back,
   // after that round trip. The queue that it states is left out, since this node may have made it.
   Callback<Trunk&, Duration> on_echo_sent;

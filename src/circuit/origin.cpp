@@ -122,6 +122,7 @@ Origin::Origin(Loop& loop, Options options)
     // The other colour's guard could pass an old roster off as the newest.
     context.has_listed_keys = [this, colour] { return feeds_.has_heard(colour); };
     context.is_steady = [this] { return roster_.has_started(Capability::kSteady); };
+    context.has_fixes2 = [this] { return roster_.has_started(Capability::kFixes2); };
     context.on_guard_rejected = std::bind_front(&VanguardWatch::ask_all, &watch);
     if (host) watch.keep_heartbeat();
     context.on_guard_timed = [this, colour, host](const NodeId& /*guard*/, Duration elapsed) {
