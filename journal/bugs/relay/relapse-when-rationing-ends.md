@@ -8,6 +8,8 @@
 
 **Fix.** After a long shortage the least lottery, and so the ban on hedges and stock, lasts about as long again, up to 6 minutes. Each guard draws its own end. [The numbers](../../lasting-overload.md).
 
-**Cost.** For that time visits pay the price, ask first and build their own stems, and nobody leaves that guard for lateness.
+**What failed on the way.** At first the whole rationing lingered. A model tester showed that a stopped service was then `overloaded` for minutes, since clients took any lottery for a lack of room. Now the price and the polls end as before, only a `least_luck` above 1 says that there is no room, and earlier releases are not told of the rest.
 
-**Test.** `AdmissionControlTest.AfterALongSurgeItDoesSoForMinutesButNotForGood`.
+**Cost.** For that time visits ask first, build their own stems and are not hedged, and no client leaves that guard for lateness. Contention at a guard of 0.5.0, which states 1, no longer makes a visit `overloaded` by itself.
+
+**Tests.** `AdmissionControlTest.AfterALongSurgeItDoesSoForMinutesButNotForGood`, and `PassesTest.TheLeastLotteryIsNoWordOfAnOverload`.
