@@ -24,6 +24,19 @@ All ran the unchanged programs as separate processes, on one shared machine that
 
 So ten faults came from the fixes, in about half an hour of each tester's time. The mends were checked by the finders' scripts and by new tests, and by no further tester.
 
+## A second round
+
+Three more tried ce447a9e, and three the fixes that followed it.
+
+| Part | Finds | Caused by a fix | Then |
+|---|---|---|---|
+| Streams and the directory, by a record of 13,035 requests | 4 | 0 | Two are mended in part, and two are open. No byte was wrong or doubled, and none of 9,827 fetches was old |
+| `browse`, the drop and the mirror, in real browsers | 9 | 4 | Eight are mended, some only in part. Two had lost confirmed files |
+| The operator's tools, and the units under systemd 252 | 5 | 2 | Three are mended. A server under its unit could open no tip or key, and under 0.5.0's it read the drop's key |
+| The newsroom from its guides, with the package | 10 | 5 | Seven are mended. Four lost confirmed tips or keys, on FAT or FUSE, and one of those is open |
+| Bounds, rings and `fixes2` | 6 | 6 | Five are mended, and one fix was taken out |
+| Starved guards and overload | 5 | 4 | Those four are mended |
+
 ## Existing tests that changed
 
 Any that is not here was read as at least as strict.
@@ -41,3 +54,17 @@ Any that is not here was read as at least as strict.
 | `LateMarks.NoVisitCrossesAMarkedPointInAnyRole` | Weaker by 7 s. Its old timing, now an expected failure, lacked the check of the host's paths | That check is back. [The rest is open](bugs/authority/stalling-relay-never-marked.md) |
 | `LimitedGuard.VisitsBesideUploads…` | Acceptable. It skips on seeds that hide its bug, and keeps its floor | |
 | `test_a_service_has_its_part_of_the_cap…` | Not read. It went with a sentence of the guide that no release has had | |
+
+In the second round, these were read as laxer. All stay.
+
+| Test | How |
+|---|---|
+| The simulation's `replies`, and the rig's `answered_once` | They accept a guard's refusal within 9 s. The simulation asks only that relays have a limit and that not all are refused, and the rig has no floor. Under faults the rig passes a refused try that later leaves and is silent. So a flood's expected failure that now passes stays marked |
+| `test_abandoned_uploads_do_not_fill_the_client…` | It wants room for over 24 uploads and a visit to another service, and not for all 40 |
+| `test_a_fetch_gives_nothing_expired_after_a_blackout` | It requires `no_quorum`, but no longer judges the first answer |
+| `SlowVanguardsCanPassForFullOnes…` | Its successor asks only that nobody is told `busy` |
+| `Unacknowledged.*`, `Rules.AQuorumKeepsNoRing…`, `LateRelaysTest.AMarkCanSplit…` | The cases before `fixes2`, or with an older authority that is unheard, have no test now |
+| `OwnLoad…SeldomMakeAClientDial` | An expected failure became 3 runs of 16 at most |
+| `ANewNode.LeavesAGuard…`, `SlowGuard.AHostThatStays…` | Both are now plain, with 10 s for 6, and 16 seeds for 96 |
+| `PointSetTest.ServicesWithStreams…`, two of `RefusalTest`, two of `IntroPointTest`, two of `DeskTest`, and `ForkQueueTest`'s order | They follow the new lanes, pacer and `busy`. One runs unpaced, so nothing there bounds a paced circuit's tries |
+| `test_a_line_that_ends_in_a_no_break_space_works` | It must now connect, but within the usual wait, and not 15 s |

@@ -157,6 +157,10 @@ bool read(wire::Reader& reader, T& message, std::string_view name) {
   std::string shape = fmt::format(
       "read {} {} {}", name, requires { message.index(); } ? input[0] : 0, input.size());
   for (const auto tag : extensions ? extensions->tags() : std::vector<wire::ExtensionTag>()) {
+    if constexpr (std::same_as<T, wire::HopRequest>) {
+      // The guard alone may read it, so it is recorded at any other hop.
+      if (message.position == 0 && tag == wire::WarnOfLottery::kTag) continue;
+    }
     shape += fmt::format(" {}", static_cast<unsigned>(tag) >> 1);
   }
   record(shape);

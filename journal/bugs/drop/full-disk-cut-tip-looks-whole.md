@@ -9,3 +9,5 @@
 **Fix.** That file is deleted first. If the note still fails, the upload's hidden folder stays, and the next start writes it.
 
 **Test.** `test_a_tip_that_a_full_disk_cut_has_its_note`, which failed without the fix.
+
+**Open.** Another model tester then sent that tip again, whole. The folder stayed, so the next start called it cut. A whole try should remove it.

@@ -13,7 +13,7 @@ from harness.next_release import NEXT, NextRelease
 
 RESERVED_TAG = str(0x2A2A)
 TAGS_OF_STEADY = {("HopRequest", "1"), ("ForkRequest", "1"), ("Extend", "1")}
-TAGS_OF_FIXES2 = {("HopRequest", "2")}
+TAGS_OF_FIXES2 = {("DirectoryRequest", "1")}
 # What an origin says to others than its guard.
 PAST_THE_GUARD = {
     *("HopRequest", "Extend", "ForkRequest", "IntroRequest", "FromHost", "DirectoryRequest"),
@@ -214,7 +214,7 @@ def test_nobody_past_the_guard_can_tell_an_origins_release_until_the_feature_sta
     old, new = seen_of(), seen_of(**origins.for_daemon())
     assert names(old) == PAST_THE_GUARD
     # A new network has started `steady`, so every origin asks for late signals and marks leaders.
-    # And `fixes2`, so every client asks its guards for warnings.
+    # It has started `fixes2` too, so every new host names the counts that it skips.
     started = TAGS_OF_STEADY | TAGS_OF_FIXES2
     assert {tag for _, tag in tags(old) - started} == {None, RESERVED_TAG}
     assert tags(new) == tags(old) and sizes(new) == sizes(old)
