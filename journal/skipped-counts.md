@@ -32,7 +32,7 @@ These are counted, and not measured.
 ## Limits
 
 - It waits for `fixes2`, and for every seat of the arc to have it. Until then there are only notices.
-- A run whose network time is behind that of the last run's start, as after a quick restart with the authorities down, may not pass it.
+- A run whose network time is behind that of the last run's start, as after a restart within about 8 s of that, or a quick one with the authorities down, may not pass it.
 - A lone host that resumes its stored descriptor seals none until something changes. A fetch can meanwhile give a later one of the same instance.
 
 ## Tests

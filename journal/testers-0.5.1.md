@@ -26,7 +26,7 @@ So ten faults came from the fixes, in about half an hour of each tester's time. 
 
 ## A second round
 
-Three more tried ce447a9e, and three the fixes that followed it.
+Three more tried ce447a9e, and four the fixes that followed it.
 
 | Part | Finds | Caused by a fix | Then |
 |---|---|---|---|
@@ -36,6 +36,7 @@ Three more tried ce447a9e, and three the fixes that followed it.
 | The newsroom from its guides, with the package | 10 | 5 | Seven are mended. Four lost confirmed tips or keys, on FAT or FUSE, and one of those is open |
 | Bounds, rings and `fixes2` | 6 | 6 | Five are mended, and one fix was taken out |
 | Starved guards and overload | 5 | 4 | Those four are mended |
+| Skipped counts, and the last mends | 2 | 1 | Both are open. None of 7,082 fetches among 188 faults was old. Most of the mends were only read |
 
 ## Existing tests that changed
 
