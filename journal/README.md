@@ -174,6 +174,7 @@ and what went wrong. Today's figures are under `docs/`.
 | [bounds](bounds.md) | What bounds each queue and what ends it, and memory, files and traffic at ten times the load |
 | [past-capacity-on-real-machines](past-capacity-on-real-machines.md) | 64 machines at seven times their capacity, before and after the cure |
 | [whole-target-0.5.0](whole-target-0.5.0.md) | The whole target on 450 and 490 workers, with 2% of the relays throttled |
+| [whole-target-0.5.1](whole-target-0.5.1.md) | The same after the work on its tail, with each slow visit traced |
 | [where-the-time-goes](where-the-time-goes.md) | A visit's steps and the machines' time, beside the limit |
 | [whole-target-0.4.1](whole-target-0.4.1.md) | 609 machines: it held, and one slow machine cost the goals |
 | [simulation](simulation.md) | The whole network from a seed: where to cut, many threads, causes, and how true it is |
