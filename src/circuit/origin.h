@@ -124,6 +124,8 @@ class Origin {
   // A circuit has been handed out with that role for its last hop. It is for a simulation's
   // reports.
   Callback<Colour, const wire::HopRole&, const std::vector<NodeId>&> on_path;
+  // That directory is about to be asked, and not as a reserve. It is for a benchmark's reports.
+  Callback<const NodeId&> on_errand;
   Json status() const;
   std::uint64_t sent_bytes() const { return links_.traffic().sent; }
 

@@ -137,6 +137,7 @@ void StemCourier::send(Route& route, std::uint64_t question) {
   Question& asked = questions_.at(question);
   const RelayInfo* directory = origin_.settled().find(asked.directory);
   if (directory == nullptr) return give_up_soon(question);
+  if (!asked.in_reserve) origin_.on_errand(asked.directory);
   const auto tag = static_cast<std::uint8_t>(route.tags_used++);
   const bool rides = passenger_ && !passenger_->sealed.empty() && !asked.in_reserve &&
                      asked.directory == passenger_->seat && asked.request == passenger_->question;

@@ -102,6 +102,7 @@ void Contact::add(Call& call) {
     met(meeting);
   };
   visit_->on_failed = [this](const Failure& failure) {
+    visits_.on_failed(visitor_, visit_->progress(), visit_->last_evidence());
     over_ = true;
     settle_soon();
     judge_calls(Call::Event::kVisitFailed, failure, visit_->evidence_since());

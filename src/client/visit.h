@@ -115,6 +115,8 @@ class Visit {
   // enough for a host that no point leads to, or for room.
   std::optional<Failure> failure_of_call(Time made);
   const Progress& progress() const { return progress_; }
+  // As it was last reviewed.
+  const Evidence& last_evidence() const { return evidence_; }
   // The one whose points it last tried.
   const std::optional<Fetched>& descriptor() const { return descriptor_; }
   // The one that it met.

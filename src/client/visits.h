@@ -48,6 +48,8 @@ class Visits {
 
   // A new session has met its service. It is for a benchmark's reports.
   Callback<const Visitor&, const Visit::Progress&> on_met;
+  // The same for one that has failed to, with what its error rests on.
+  Callback<const Visitor&, const Visit::Progress&, const Evidence&> on_failed;
 
   void count_early_request() { ++early_requests_; }
 

@@ -15,7 +15,8 @@ constexpr Duration kDialInStrain = 25s;
 
 class DialledCircuit final : public PointCircuit {
  public:
-  DialledCircuit(Origin& origin, Colour colour, const NodeId& relay)
+  DialledCircuit(Origin& origin, Colour colour, const NodeId& relay,
+                 const Callback<const std::vector<NodeId>&>& on_reached)
       : origin_(origin),
         colour_(colour),
         dial_(std::make_unique<Dial>(
@@ -26,10 +27,11 @@ class DialledCircuit final : public PointCircuit {
       if (!origin_.strained(colour_)) on_closed();
     });
     dial_->on_failed = [this] { on_closed(); };
-    dial_->on_reply = [this](std::unique_ptr<Circuit> circuit, ByteSpan reply) {
+    dial_->on_reply = [this, on_reached](std::unique_ptr<Circuit> circuit, ByteSpan reply) {
       if (!reply.empty()) return;
       overdue_.stop();
       circuit_ = std::move(circuit);
+      on_reached(circuit_->path());
       // A point that hears nothing turns visitors away, so answers must not wait behind joins.
       circuit_->send_first();
       circuit_->on_message = [this](ByteSpan message) { on_message(message); };
@@ -87,7 +89,7 @@ std::uint32_t OriginNetwork::weight(const NodeId& relay) const {
 std::unique_ptr<PointCircuit> OriginNetwork::dial(const NodeId& relay) {
   // A point may outlast its relay's bar: at a seat, retired or frozen.
   if (is_banned(origin_.settled(), relay)) return nullptr;
-  return std::make_unique<DialledCircuit>(origin_, colour_, relay);
+  return std::make_unique<DialledCircuit>(origin_, colour_, relay, on_reached);
 }
 
 }  // namespace lh

@@ -16,6 +16,9 @@ class OriginNetwork final : public PointNetwork {
   std::uint32_t weight(const NodeId& relay) const override;
   std::unique_ptr<PointCircuit> dial(const NodeId& relay) override;
 
+  // A circuit has reached a point by that path. It is for a benchmark's reports.
+  Callback<const std::vector<NodeId>&> on_reached;
+
  private:
   Origin& origin_;
   Colour colour_;

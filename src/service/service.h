@@ -147,6 +147,8 @@ class Service {
   // After `drain`: another instance serves, or none will, or it has waited long enough.
   bool handed_over() const;
   void abort() { sessions_.abort(); }
+  // For a benchmark's reports.
+  OriginNetwork& point_network() { return network_; }
   std::size_t sessions() const { return sessions_.size(); }
   bool has_visitors() const { return sessions() > 0 || reception_.joining(); }
   WallTime network_time() const { return lh::network_time(origin_); }
