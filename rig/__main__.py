@@ -20,6 +20,7 @@ from .log import FILE
 from .namespaces import isolate
 from .plan import Plan
 from .report import check_goals, make_report, print_report
+from .report.blame import table_of
 from .run import Run, fit_clock
 from .scenario import Scenario, Table, read_table
 from .script import ON_MACHINES, Script
@@ -103,6 +104,11 @@ def report_on(options: argparse.Namespace) -> bool:
     return print_report(report, options.brief)
 
 
+def print_blame(options: argparse.Namespace) -> bool:
+    print(*table_of(json.loads(options.report.read_text())["blame"]), sep="\n")
+    return True
+
+
 def _read(options: argparse.Namespace, addresses: list[str] = []) -> tuple[Table, Plan, Script]:
     table = read_table(options.scenario, options.set)
     plan = Plan(Scenario.of(table), addresses)
@@ -166,6 +172,7 @@ def _parse() -> argparse.Namespace:
     command("done", await_log, "say whether one real machine's log is complete")
     command("faults", list_faults, "list the faults that real machines leave to you", played, begun)
     command("report", report_on, "judge event logs as one", reported)
+    command("blame", print_blame, "print a report's failed and slow visits by position")
     command("yardstick", None, "run the yardstick, with our adapter and our further scenarios")
     command("table", None, "measure every line of the table in docs/performance.md")
     add = commands.choices["run"].add_argument
@@ -182,6 +189,7 @@ def _parse() -> argparse.Namespace:
     add = commands.choices["report"].add_argument
     add("logs", nargs="+", type=Path, help="files, or folders that hold them at any depth")
     add("--plot", type=Path, metavar="PNG", help="also draw it, with python3-matplotlib")
+    commands.choices["blame"].add_argument("report", type=Path, help="a file with a report")
     return parser.parse_args()
 
 

@@ -128,6 +128,7 @@ async def _survey(process: Process) -> Answer:
         return {}
     if node.role == "relay":
         counts = {key: status.get(key, 0) for key in ("links", "circuits", "handshakes")}
+        counts["sent_mib"] = status.get("sent_bytes", 0) >> 20
         return counts | {"descriptors": status["directory"]["descriptors"]}
     survey = {key: sum(each[key] for each in status["services"]) for key in ("joined", "resumed")}
     with suppress(FileNotFoundError):

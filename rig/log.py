@@ -13,6 +13,8 @@ from .disks import write_durably
 
 Event = dict[str, Any]
 FILE = "events.jsonl"
+PACKING = {"id": lzma.FILTER_LZMA2, "preset": 6, "pb": 0, "nice_len": 273}
+"""For text, and tight, since hundreds of machines' logs are fetched at once."""
 
 
 class Log:
@@ -31,7 +33,7 @@ class Log:
         os.fdatasync(self._file.fileno())
 
     def compress(self) -> None:
-        packed = lzma.compress(self._path.read_bytes(), preset=1)
+        packed = lzma.compress(self._path.read_bytes(), filters=[PACKING])
         write_durably(self._path.with_name(f"{FILE}.xz"), packed)
         self._path.unlink()
 

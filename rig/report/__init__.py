@@ -15,6 +15,7 @@ from ..plan import Plan
 from ..scenario import Scenario
 from . import steadiness, time_spent
 from .blame import Blame
+from .cases import classes_of, read_cases
 from .costs import Costs
 from .goals import check_goals, judge_goal
 from .waits import Requests, floods
@@ -32,6 +33,7 @@ def make_report(events: Sequence[Event]) -> Report:
     scenario = Scenario.of(run["scenario"])
     requests = Requests(timeline, scenario)
     costs = Costs(timeline, Plan(scenario), requests.slices)
+    cases = list(read_cases(timeline, requests.slices))
     visits = requests.visits.total()
     slices: list[Report] = [
         {"at_s": at_s, "groups": requests.rows([at_s])} | costs.slice(at_s)
@@ -51,8 +53,9 @@ def make_report(events: Sequence[Event]) -> Report:
         "network": costs.network(visits),
         "machines": costs.machines(),
         "processes": costs.processes(visits),
+        "relays": costs.relays(classes_of(cases), visits),
         "hosts": costs.hosts(requests.outcomes("all").served),
-        "blame": Blame(timeline, requests.slices).describe(),
+        "blame": Blame(timeline, requests.slices, cases).describe(),
         "time": time_spent.describe(timeline, requests.slices),
         "faults": Counter(each["action"] for each in timeline.outages + timeline["scene"]),
         "cuts_s": [[s["at_s"], s["until_s"]] for s in run["script"] if s["action"] == "cut"],

@@ -96,6 +96,25 @@ class Costs:
             "load_average": spread(each["load"] for each in self._during),
         } | ({} if self._shaped else {"used_mib": spread(e["used_mib"] for e in self._during)})
 
+    def relays(self, classes: dict[str, str], visits: int) -> Table:
+        """By class. The kernel counts no packets for a process, so bytes stand for them."""
+        cpu: dict[str, float] = defaultdict(float)
+        for usage in self._during:
+            for node, levels in usage["nodes"].items():
+                cpu[node] += levels["cpu_s"]
+        seconds = len(self._slices) * self._slices.step
+        table = {}
+        for name in sorted(set(classes.values())):
+            nodes = {node for node in classes if classes[node] == name}
+            table[name] = {
+                "relays": len(nodes),
+                "cpu_ms_per_visit": _each(1000 * sum(cpu[node] for node in nodes), visits),
+                "percent_of_a_core": spread(100 * cpu[node] / seconds for node in nodes),
+                "sent_kib_per_visit": _each(1024 * self._rise("sent_mib", nodes), visits),
+                "handshakes_per_visit": _each(self._rise("handshakes", nodes), visits),
+            }
+        return table
+
     def hosts(self, served: int) -> Table:
         """Of those with few enough services to be asked."""
         peers = self._series("peers").values()
@@ -124,9 +143,10 @@ class Costs:
                     series[node].append(levels[key])
         return series
 
-    def _rise(self, key: str) -> int:
+    def _rise(self, key: str, nodes: set[str] | None = None) -> int:
         """Of a count that begins again at each restart."""
-        pairs = (pair for each in self._series(key).values() for pair in zip(each, each[1:]))
+        series = (each for node, each in self._series(key).items() if not nodes or node in nodes)
+        pairs = (pair for each in series for pair in zip(each, each[1:]))
         return sum(now - before if now >= before else now for before, now in pairs)
 
 

@@ -3,8 +3,9 @@
 import asyncio
 import json
 import math
+from typing import Any
 
-from ..plan import FOR_CROWDS, Node
+from ..plan import FIRST_LISTENER, FOR_CROWDS, Node
 from ..process import Process
 from ..scenario import Traffic
 from ..software import Lanternhouse
@@ -26,7 +27,15 @@ class Crowd(Process):
         for line in self.take_lines():
             self.finished |= not line
             if line:
+                self._number_relays(line.get("cases", []))
                 self.station.recorder.note("crowd", node=self.name, **line)
+
+    def _number_relays(self, cases: list[Any]) -> None:
+        """Numbers take less of the log than addresses."""
+        if cases:
+            numbers = {n.endpoint: n.number for n in self.station.run.plan.of_role("relay")}
+        for case in cases:
+            case[-1] = [[numbers.get(relay, -1) for relay in relays] for relays in case[-1]]
 
 
 def make(station: Station, node: Node) -> Process:
@@ -42,6 +51,7 @@ def make(station: Station, node: Node) -> Process:
         words: list[object] = ["host"]
         flags |= {"first": node.services.start, "step": node.services.step, "number": node.number}
         flags |= {"services": len(node.services), "threads": node.machine.group.host_threads}
+        flags["inquiries"] = _inquiry_port(station, node)
         flags["state"] = station.folder / node.name
     else:
         orders = _orders(station, node)
@@ -65,6 +75,11 @@ async def _until_finished(crowd: Crowd) -> None:
         await asyncio.sleep(0.2)
 
 
+def _inquiry_port(station: Station, host: Node) -> int:
+    """It is for UDP, so it takes no listener's."""
+    return station.run.scenario.rig.port + FIRST_LISTENER + host.number
+
+
 def _orders(station: Station, node: Node) -> dict[str, object]:
     """As tools/crowd/orders.cpp reads them."""
     plan, script, group = station.run.plan, station.run.script, node.machine.group
@@ -80,6 +95,11 @@ def _orders(station: Station, node: Node) -> dict[str, object]:
         "rare": rare,
         **({"apart_s": apart} if math.isfinite(apart) else {}),
         "hosts_apart_s": [pair for pair in hosts.items() if math.isfinite(pair[1])],
+        "hosts": [
+            (host.number, f"{host.machine.address}:{_inquiry_port(station, host)}")
+            for host in plan.of_role("host")
+            if host.is_crowd
+        ],
         "traffic": [_entry(station, node, t) for t in entries if any(plan.part_of(t, node))],
     }
 

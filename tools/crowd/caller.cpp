@@ -11,12 +11,11 @@ class Ordinary final : public Caller {
     client_.on_ready = [this] { on_ready(); };
   }
   std::unique_ptr<Call> connect(const Destination& to) override { return client_.connect(to); }
-  GuardsUsed& guards() override { return guards_; }
+  Origin& origin() override { return client_.origin(); }
   Visits& visits() override { return client_.visits(); }
 
  private:
   Client client_;
-  GuardsUsed guards_{client_.origin()};
 };
 
 class Revisitor final : public Caller {
@@ -35,7 +34,7 @@ class Revisitor final : public Caller {
   std::unique_ptr<Call> connect(const Destination& to) override {
     return tables_.emplace_back(visits_).connect(to);
   }
-  GuardsUsed& guards() override { return guards_; }
+  Origin& origin() override { return origin_; }
   Visits& visits() override { return visits_; }
 
  private:
@@ -45,7 +44,6 @@ class Revisitor final : public Caller {
   }
 
   Origin origin_;
-  GuardsUsed guards_{origin_};
   Visits visits_;
   // One for each call, so that none finds another's session.
   std::list<Calls> tables_;

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "client/client.h"
-#include "troubles.h"
 
 namespace lh::crowd {
 
@@ -16,7 +15,7 @@ class Caller {
 
   virtual ~Caller() = default;
   virtual std::unique_ptr<Call> connect(const Destination& destination) = 0;
-  virtual GuardsUsed& guards() = 0;
+  virtual Origin& origin() = 0;
   virtual Visits& visits() = 0;
 
   Callback<> on_ready;

@@ -7,9 +7,10 @@
 #include "base/owned.h"
 #include "daemon/daemon.h"
 #include "daemon/serve_control.h"
+#include "hosts_paths.h"
 #include "plan.h"
 #include "tally.h"
-#include "troubles.h"
+#include "trail.h"
 
 namespace lh::crowd {
 namespace {
@@ -49,6 +50,7 @@ class Landlord {
         host_(loop_, {.network = network,
                       .state = daemon.state(),
                       .threads = arguments["threads"].number(1, 64) - 1}),
+        paths_(host_.origin(), arguments["inquiries"].number(0, 65535)),
         control_(loop_, host_, daemon.control(), daemon.state()),
         slices_(loop_, arguments, [this] { return health(); }) {
     host_.on_reachable = [this](const std::string& /*name*/, const ServiceKey& /*key*/) {
@@ -65,6 +67,7 @@ class Landlord {
     started_.push_back(&host_.add({.name = "s" + std::to_string(service),
                                    .ports = {{kPort, {site_}}},
                                    .key = keys_.service(service)}));
+    paths_.follow(service, *started_.back());
     if (started_.size() == services_.size()) return;
     pace_.start_at(began_ + gap_ * std::ssize(started_), [this] { start_next(); });
   }
@@ -74,11 +77,9 @@ class Landlord {
     std::size_t sessions = 0;
     for (const Service* service : started_) sessions += service->sessions();
     const std::uint64_t before = std::exchange(published_, host_.descriptors_published());
-    const Json guards = guards_.all();
-    guards_.mark();
     return {{"services", started_.size()},
-            {"guards", guards},
-            {"vanguards", guards_.pins(Colour::kAmber)["vanguards"]},
+            {"guards", paths_.take_guards()},
+            {"vanguards", describe_pins(host_.origin(), Colour::kAmber)["vanguards"]},
             {"reachable", std::ranges::count_if(started_, reachable)},
             {"last_reachable_s", in_seconds(last_reachable_ - began_)},
             {"published", published_ - before},
@@ -93,7 +94,7 @@ class Landlord {
   const Time began_ = loop_.now();
   Site backend_;
   Host host_;
-  GuardsUsed guards_{host_.origin()};
+  HostsPaths paths_;
   HostControl control_;
   std::vector<Service*> started_;
   Time last_reachable_ = began_;
@@ -124,6 +125,8 @@ Command host_command() {
        {"first", "N", "The rank of the first", Option::kValue, "0"},
        {"step", "N", "From one's rank to the next one's", Option::kValue, "1"},
        {"ramp", "TIME", "Start the services evenly over this long", Option::kValue, "0s"},
+       {"inquiries", "PORT", "Tell its paths to whoever asks at this UDP port", Option::kValue,
+        "0"},
        {"threads", "N", "Threads to use", Option::kValue, "1"}});
   return {.name = "host",
           .summary = "Run one host with many services, and print a record for each slice.",

@@ -66,6 +66,12 @@ Orders Orders::load(const Path& file) {
     for (const Json& pair : json.at("hosts_apart_s")) {
       orders.hosts_apart[pair.at(0)] = seconds(pair.at(1));
     }
+    for (const Json& pair : json.value("hosts", Json::array())) {
+      const auto endpoint = Endpoint::parse(pair.at(1).get<std::string>());
+      if (!endpoint || endpoint->is_public())
+        throw UsageError(file.string() + ": a host needs a private address and a port");
+      orders.hosts[pair.at(0)] = *endpoint;
+    }
     for (const Json& each : json.at("traffic")) orders.traffic.push_back(read_traffic(each));
     return orders;
   } catch (const Json::exception& error) {

@@ -3,6 +3,7 @@
 #include <map>
 #include <random>
 
+#include "base/endpoint.h"
 #include "base/files.h"
 #include "base/time.h"
 
@@ -59,6 +60,8 @@ struct Orders {
   // From when requests are counted as cut off: all of them, and those to a host.
   Duration apart = Duration::max();
   std::map<std::uint32_t, Duration> hosts_apart;
+  // Where each host takes inquiries.
+  std::map<std::uint32_t, Endpoint> hosts;
   std::vector<Traffic> traffic;
 };
 

@@ -4,18 +4,25 @@
 
 namespace lh::crowd {
 
-void Steps::add(Duration wait, const Visit::Progress& progress) {
-  constexpr std::int64_t kWidthMs = 100;
-  Band& band = bands_[(wait / 1ms / kWidthMs + 1) * kWidthMs];
-  ++band.visits;
-  band.hedged += progress.attempts > 1 ? 1 : 0;
+std::array<Duration, 4> steps_of(Duration wait, const Visit::Progress& progress) {
+  std::array<Duration, 4> steps{};
   const std::array<std::optional<Duration>, 4> ends{progress.found, progress.introduced,
                                                     progress.met, wait};
   Duration before{};
   for (std::size_t i = 0; i < ends.size(); ++i) {
     const Duration end = std::clamp(ends.at(i).value_or(before), before, wait);
-    band.steps.at(i) += end - std::exchange(before, end);
+    steps.at(i) = end - std::exchange(before, end);
   }
+  return steps;
+}
+
+void Steps::add(Duration wait, const Visit::Progress& progress) {
+  constexpr std::int64_t kWidthMs = 100;
+  Band& band = bands_[(wait / 1ms / kWidthMs + 1) * kWidthMs];
+  ++band.visits;
+  band.hedged += progress.attempts > 1 ? 1 : 0;
+  const auto steps = steps_of(wait, progress);
+  for (std::size_t i = 0; i < steps.size(); ++i) band.steps.at(i) += steps.at(i);
 }
 
 Json Steps::take() {

@@ -7,6 +7,10 @@
 
 namespace lh::crowd {
 
+// A visit's lookup, introduction, meeting and request, which add up to its wait. One that was
+// skipped takes no time.
+std::array<Duration, 4> steps_of(Duration wait, const Visit::Progress& progress);
+
 // Adds up the steps of visits, in bands by their whole wait, so that a report can set the typical
 // visit beside the slowest.
 class Steps {

@@ -2,59 +2,94 @@
 
 #include <nlohmann/json.hpp>
 
+#include "steps.h"
+#include "wire/codec.h"
+
 namespace lh::crowd {
 namespace {
 
-std::size_t place_of(Colour colour) { return colour == Colour::kAmber ? 0 : 1; }
+// By kind. A row takes about 50 bytes of a packed log.
+constexpr std::array<std::size_t, 3> kMostKept{6, 12, 4};
+// So that inquiries add next to nothing to the packets of a run with few visits.
+constexpr std::size_t kQuickForEach = 10;
+constexpr Duration kInquiryGap = 3s;
 
 }  // namespace
 
-GuardsUsed::GuardsUsed(Origin& origin) : origin_(origin) {
-  origin.on_path = [this](Colour colour, const wire::HopRole&, const std::vector<NodeId>& path) {
-    if (path.empty()) return;
-    latest_.at(place_of(colour)) = path.front();
-    auto& seen = since_mark_.at(place_of(colour));
-    if (std::ranges::find(seen, path.front()) == seen.end()) seen.push_back(path.front());
+Troubles::Troubles(Loop& loop, Time begin, std::map<std::uint32_t, Endpoint> hosts)
+    : loop_(loop), begin_(begin), hosts_(std::move(hosts)) {
+  datagrams_.on_message = [this](const Endpoint& /*from*/, ByteSpan message) {
+    if (const auto half = wire::decode<HostsHalf>(message)) hear(*half);
   };
 }
 
-std::string GuardsUsed::first(Colour colour) const {
-  const auto& seen = since_mark_.at(place_of(colour));
-  return address_of(seen.empty() ? latest_.at(place_of(colour)) : seen.front());
+void Troubles::add(Case visit) {
+  const Kind kind = !visit.failure.empty() ? kFailed : visit.wait > kSlow ? kLate : kQuick;
+  if (kind == kQuick && random_.below(kQuickForEach) != 0) return;
+  Sample& sample = samples_.at(kind);
+  if (++sample.seen <= kMostKept.at(kind)) return sample.kept.push_back(std::move(visit));
+  const std::size_t place = random_.below(sample.seen);
+  if (place < sample.kept.size()) sample.kept[place] = std::move(visit);
 }
 
-Json GuardsUsed::all() const {
-  Json table = Json::object();
-  for (const Colour colour : {Colour::kAmber, Colour::kBlue}) {
-    for (const NodeId& guard : since_mark_.at(place_of(colour))) {
-      table[std::string(name_of(colour))].push_back(address_of(guard));
+void Troubles::close() {
+  samples_[kQuick].seen *= kQuickForEach;
+  for (Sample& sample : std::exchange(samples_, {})) {
+    for (Case& visit : sample.kept) {
+      closed_[next_number_++] = {std::move(visit), static_cast<double>(sample.seen) /
+                                                       static_cast<double>(sample.kept.size())};
     }
   }
-  return table;
+  inquire();
 }
 
-Json GuardsUsed::pins(Colour colour) const {
-  const auto addresses = [this](const PinnedRelays& pinned) {
-    Json all = Json::array();
-    for (const auto& pin : pinned.pins) all.push_back(address_of(pin.id));
-    return all;
-  };
-  return {{"guards", addresses(origin_.pins().guards_of(colour))},
-          {"vanguards", addresses(origin_.pins().vanguards)},
-          {"trouble", origin_.trouble(colour).value_or("")}};
+void Troubles::inquire() {
+  for (const auto& [number, closed] : closed_) {
+    const Case& visit = closed.visit;
+    const auto host = hosts_.find(visit.target.host);
+    if (closed.answered || host == hosts_.end() || visit.trail.at(Trail::kPoint).empty()) continue;
+    const auto age_ms = static_cast<std::uint32_t>((loop_.now() - visit.due) / 1ms);
+    datagrams_.send(host->second,
+                    wire::encode(Inquiry{number, visit.target.service, age_ms,
+                                         visit.trail.cookies(), visit.trail.at(Trail::kPoint)}));
+    again_.start(kInquiryGap, [this] { inquire(); });
+  }
 }
 
-std::string GuardsUsed::address_of(const NodeId& guard) const {
-  const RelayInfo* relay = origin_.roster()->find(guard);
-  return relay == nullptr ? "" : relay->addresses.front().to_string();
+void Troubles::hear(const HostsHalf& half) {
+  const auto found = closed_.find(half.number);
+  if (found == closed_.end()) return;
+  found->second.answered = true;
+  Trail& trail = found->second.visit.trail;
+  for (const auto& path : half.joins) trail.add_stem(Trail::kHostsGuard, path);
+  for (const auto& path : half.to_points) trail.add_stem(Trail::kGuardToPoint, path);
 }
 
 Json Troubles::take() {
   Json rows = Json::array();
-  for (const auto& [key, count] : std::exchange(counts_, {})) {
-    rows.push_back({key.slice, key.outcome, key.host, name_of(key.hosts_colour), key.guard, count});
+  for (const auto& [number, closed] : std::exchange(closed_, {})) {
+    const Case& visit = closed.visit;
+    Json steps = Json::array();
+    if (visit.progress) {
+      for (const Duration step : steps_of(visit.wait, *visit.progress))
+        steps.push_back(step / 50ms);
+    }
+    const std::string served = visit.wait > kSlow ? "slow" : "quick";
+    rows.push_back({(visit.due - begin_) / 1s, visit.wait / 1s,
+                    visit.failure.empty() ? served : visit.failure, visit.said,
+                    std::round(closed.weight * 100) / 100, visit.target.host,
+                    name_of(visit.hosts_colour), steps, visit.trail.describe(*visit.origin)});
   }
   return rows;
+}
+
+std::string_view who_said(const Evidence& evidence) {
+  if (evidence.queued) return evidence.overloaded ? "lottery" : "own_queue";
+  if (evidence.overloaded) return evidence.busy() ? "guard_and_host" : "guard";
+  if (evidence.own_path == OwnPath::kCongested)
+    return evidence.busy() ? "own_path_and_host" : "own_path";
+  if (evidence.busy()) return "host";
+  return evidence.held_up ? "point" : "";
 }
 
 }  // namespace lh::crowd

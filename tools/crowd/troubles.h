@@ -2,53 +2,74 @@
 
 #include <map>
 
-#include "circuit/origin.h"
+#include "client/visit.h"
+#include "inquiry.h"
+#include "orders.h"
+#include "trail.h"
 
 namespace lh::crowd {
 
-// The guards that an origin's circuits have left by, as the addresses at which they listen.
-class GuardsUsed {
- public:
-  explicit GuardsUsed(Origin& origin);
-
-  // Begins a new count.
-  void mark() { since_mark_ = {}; }
-  // The first since the mark, or else the last before it. Empty if there has been none.
-  std::string first(Colour colour) const;
-  // By colour, all since the mark.
-  Json all() const;
-  // Its guards of that colour in their order, its vanguards, and what it says is amiss.
-  Json pins(Colour colour) const;
-
- private:
-  std::string address_of(const NodeId& guard) const;
-
-  Origin& origin_;
-  std::array<NodeId, 2> latest_;
-  std::array<std::vector<NodeId>, 2> since_mark_;
-};
-
-// Counts the visits that failed or were slow by where they went, so that a report can lay blame.
+// Samples the failed, the slow and the quick visits of each slice, with all their relays, so that a
+// report can lay blame. The samples are bounded, since a machine's log must stay small.
 class Troubles {
  public:
   // The target's p99.
   static constexpr Duration kSlow = 2s;
 
-  struct Key {
-    std::int64_t slice = 0;
-    std::string outcome;
-    std::uint32_t host = 0;
+  struct Case {
+    // It must outlive this.
+    const Origin* origin = nullptr;
+    Time due;
+    Duration wait{};
+    // Empty if it was served.
+    std::string failure;
+    // For `busy` and `overloaded`: see `who_said`.
+    std::string_view said;
+    Target target;
     Colour hosts_colour{};
-    std::string guard;
-    auto operator<=>(const Key&) const = default;
+    // Unknown for one that failed while its session was being made for another.
+    std::optional<Visit::Progress> progress;
+    Trail trail;
   };
 
-  void add(const Key& key) { ++counts_[key]; }
-  // A key's fields and its count, for all since the last call.
+  // `begin` is the run's time 0. `hosts` has where each takes inquiries.
+  Troubles(Loop& loop, Time begin, std::map<std::uint32_t, Endpoint> hosts);
+
+  void add(Case visit);
+  // Closes the sample, and begins to ask the hosts about it.
+  void close();
+  // A row for each case of the samples that were closed, whether or not its host has answered. See
+  // rig/README.md.
   Json take();
 
  private:
-  std::map<Key, std::uint32_t> counts_;
+  enum Kind : std::uint8_t { kFailed, kLate, kQuick };
+  struct Sample {
+    std::size_t seen = 0;
+    std::vector<Case> kept;
+  };
+  struct Closed {
+    Case visit;
+    // How many it stands for.
+    double weight = 0;
+    bool answered = false;
+  };
+
+  void inquire();
+  void hear(const HostsHalf& half);
+
+  Loop& loop_;
+  const Time begin_;
+  const std::map<std::uint32_t, Endpoint> hosts_;
+  Random random_;
+  std::array<Sample, 3> samples_;
+  std::map<std::uint64_t, Closed> closed_;
+  std::uint64_t next_number_ = 0;
+  Datagrams datagrams_{loop_, 0};
+  Timer again_{loop_};
 };
+
+// What an error for lack of room rests on. Empty for any other.
+std::string_view who_said(const Evidence& evidence);
 
 }  // namespace lh::crowd

@@ -10,12 +10,15 @@
 #include "steps.h"
 #include "system/system_loop.h"
 #include "tally.h"
+#include "troubles.h"
 
 namespace lh::crowd {
 namespace {
 
 // Before a stream that broke is opened anew.
 constexpr Duration kLeastRest = 1s;
+// To answer the last inquiries.
+constexpr Duration kTimeForHosts = 500ms;
 
 // A client that draws its guards asks for a route to each candidate, which takes 20 ms among 3,000
 // relays. These clients have one machine, whose routes do not change, so they share the answers.
@@ -34,7 +37,10 @@ class SharedLoop final : public SystemLoop {
 class Crowd {
  public:
   Crowd(SystemLoop& loop, const Arguments& arguments, const NetworkFile& network);
-  void print() { slices_.print(); }
+  void print() {
+    troubles_.close();
+    slices_.print();
+  }
 
   // The traffic is over, and nothing is under way.
   Callback<> on_done;
@@ -42,17 +48,17 @@ class Crowd {
  private:
   // One stream, and the page that it is waiting for.
   struct Errand {
-    Errand(Loop& loop, Caller& from, const Visitor& visitor, std::uint32_t to, Traffic& entry)
+    Errand(Loop& loop, Caller& from, const Visitor& visitor, Target to, Traffic& entry)
         : caller(from),
           service(visitor.service),
-          host(to),
+          target(to),
           hosts_colour(colour_of(visitor.service)),
-          reader(loop, from.connect({visitor, kPort}), to),
+          reader(loop, from.connect({visitor, kPort}), to.host),
           traffic(entry),
           pause(loop) {}
     Caller& caller;
     ServiceKey service;
-    std::uint32_t host;
+    Target target;
     Colour hosts_colour;
     Reader reader;
     Traffic& traffic;
@@ -65,18 +71,28 @@ class Crowd {
     Timer pause;
   };
 
+  // What a client has done since its visit began. Two visits of one client seldom overlap, and then
+  // each is given the other's relays too.
+  struct Watch {
+    Trail trail;
+    std::optional<Visit::Progress> progress;
+    std::string_view said;
+  };
+  using Watches = std::multimap<const Caller*, std::pair<ServiceKey, Watch>>;
+
   Duration elapsed() const { return loop_.now() - slices_.begin(); }
   bool chance(double share) { return std::bernoulli_distribution(share)(random_); }
   bool has_wrong_clock(std::size_t client) const;
   void add_client();
+  void watch(Caller& caller);
   void start(Traffic& traffic);
   void await_visit(Timer& timer, Duration last, Traffic& traffic);
   void await_done();
   Errand& open(Traffic& traffic);
   void ask(Errand& errand, Time due);
   const Tally::Key& key_now(Errand& errand);
-  void note_trouble(const Errand& errand, std::string_view outcome);
-  void note_steps(const Errand& errand, bool served);
+  void note_reset(const Errand& errand);
+  void note_visit(const Errand& errand, std::string_view failure, Watch watch);
   void visit(Traffic& traffic, Time due);
   void stream(Traffic& traffic);
   void stall(Traffic& traffic);
@@ -91,17 +107,16 @@ class Crowd {
   std::vector<std::unique_ptr<Caller>> clients_;
   std::size_t ready_ = 0;
   Tally tally_;
-  Troubles troubles_;
   // Each is rare enough to be traced by itself.
   Json resets_ = Json::array();
   Steps steps_;
-  // Of the meetings whose visits have yet to end.
-  std::map<std::pair<const Caller*, ServiceKey>, Visit::Progress> progress_;
+  Watches watches_;
   Owned<Errand> errands_;
   Timer ramp_{loop_};
   Timer done_{loop_};
   std::list<Timer> timers_;
   Slices slices_;
+  Troubles troubles_{loop_, slices_.begin(), orders_.hosts};
 };
 
 Crowd::Crowd(SystemLoop& loop, const Arguments& arguments, const NetworkFile& network)
@@ -116,10 +131,13 @@ Crowd::Crowd(SystemLoop& loop, const Arguments& arguments, const NetworkFile& ne
                                          .pass_solvers = std::make_shared<Workers>(loop, 1)},
                .budget = std::make_shared<SessionBudget>()},
       slices_(loop, arguments, [this] {
+        // Those of the slice before, whose hosts have had time to answer.
+        const Json cases = troubles_.take();
+        troubles_.close();
         return Json{{"clients", clients_.size()},
                     {"ready", ready_},
                     {"counts", tally_.take()},
-                    {"troubles", troubles_.take()},
+                    {"cases", cases},
                     {"resets", std::exchange(resets_, Json::array())},
                     {"steps", steps_.take()}};
       }) {
@@ -146,10 +164,7 @@ void Crowd::add_client() {
       has_wrong_clock(clients_.size()) ? std::chrono::floor<std::chrono::seconds>(error) : 0s;
   clients_.push_back((orders_.revisit ? Caller::revisiting : Caller::ordinary)(loop_, options_));
   clients_.back()->on_ready = [this] { ++ready_; };
-  clients_.back()->visits().on_met = [this, caller = clients_.back().get()](
-                                         const Visitor& visitor, const Visit::Progress& progress) {
-    progress_[{caller, visitor.service}] = progress;
-  };
+  watch(*clients_.back());
   // The first fetches the roster, which the others then share.
   if (clients_.size() == 1) {
     clients_.back()->on_ready = [this] {
@@ -160,6 +175,38 @@ void Crowd::add_client() {
     ramp_.start_at(std::max(born_ + gap_ * std::ssize(clients_), loop_.now() + gap_ / 2),
                    [this] { add_client(); });
   }
+}
+
+void Crowd::watch(Caller& caller) {
+  const auto each = [this, &caller](const auto& act) {
+    for (auto [it, end] = watches_.equal_range(&caller); it != end; ++it)
+      act(it->second.first, it->second.second);
+  };
+  caller.origin().on_path = [each](Colour colour, const wire::HopRole& role, const auto& path) {
+    each([&](const ServiceKey& service, Watch& watch) {
+      if (colour != colour_of(service)) watch.trail.add_clients(role, path);
+    });
+  };
+  caller.origin().on_errand = [each](const NodeId& directory) {
+    each([&](const ServiceKey&, Watch& watch) { watch.trail.add(Trail::kDirectory, directory); });
+  };
+  caller.visits().on_met = [each](const Visitor& visitor, const Visit::Progress& progress) {
+    each([&](const ServiceKey& service, Watch& watch) {
+      if (service == visitor.service) watch.progress = progress;
+    });
+  };
+  caller.visits().on_failed = [each](const Visitor& visitor, const Visit::Progress& progress,
+                                     const Evidence& evidence) {
+    each([&](const ServiceKey& service, Watch& watch) {
+      if (service != visitor.service) return;
+      watch.progress = progress;
+      // The step at which it stood has the rest of its wait.
+      (progress.introduced ? watch.progress->met
+       : progress.found    ? watch.progress->introduced
+                           : watch.progress->found) = Duration::max();
+      watch.said = who_said(evidence);
+    });
+  };
 }
 
 void Crowd::start(Traffic& traffic) {
@@ -188,8 +235,9 @@ void Crowd::await_visit(Timer& timer, Duration last, Traffic& traffic) {
 }
 
 void Crowd::await_done() {
-  if (errands_.size() == 0) return on_done();
-  done_.start(100ms, [this] { await_done(); });
+  if (errands_.size() > 0) return done_.start(100ms, [this] { await_done(); });
+  troubles_.close();
+  done_.start(kTimeForHosts, [this] { on_done(); });
 }
 
 Crowd::Errand& Crowd::open(Traffic& traffic) {
@@ -199,9 +247,8 @@ Crowd::Errand& Crowd::open(Traffic& traffic) {
                                   : keys_.address(target.service)};
   if (chance(traffic.cold)) random_.fill(visitor.identity.bytes);
   const std::size_t client = random_.below(clients_.size());
-  clients_[client]->guards().mark();
-  Errand& errand = errands_.add(
-      std::make_unique<Errand>(loop_, *clients_[client], visitor, target.host, traffic));
+  Errand& errand =
+      errands_.add(std::make_unique<Errand>(loop_, *clients_[client], visitor, target, traffic));
 
   errand.labels = traffic.name;
   if (traffic.kind == Traffic::kVisits) {
@@ -235,44 +282,44 @@ const Tally::Key& Crowd::key_now(Errand& errand) {
   return errand.key;
 }
 
-void Crowd::note_trouble(const Errand& errand, std::string_view outcome) {
+void Crowd::note_reset(const Errand& errand) {
   if (elapsed() >= errand.apart) return;
-  if (outcome == "reset") {
-    resets_.push_back({{"at_s", in_seconds(elapsed())},
-                       {"waited_s", in_seconds(loop_.now() - errand.due)},
-                       {"host", errand.host},
-                       {"hosts_colour", name_of(errand.hosts_colour)},
-                       {"client", errand.caller.guards().pins(other(errand.hosts_colour))}});
-  }
-  if (errand.traffic.kind != Traffic::kVisits) return;
-  troubles_.add({errand.key.slice, std::string(outcome), errand.host, errand.hosts_colour,
-                 errand.caller.guards().first(other(errand.hosts_colour))});
+  resets_.push_back(
+      {{"at_s", in_seconds(elapsed())},
+       {"waited_s", in_seconds(loop_.now() - errand.due)},
+       {"host", errand.target.host},
+       {"hosts_colour", name_of(errand.hosts_colour)},
+       {"client", describe_pins(errand.caller.origin(), other(errand.hosts_colour))}});
 }
 
-void Crowd::note_steps(const Errand& errand, bool served) {
-  const auto met = progress_.extract({&errand.caller, errand.service});
-  const bool counts = errand.key.slice >= 0 && elapsed() < errand.apart;
-  if (served && counts && errand.traffic.kind == Traffic::kVisits)
-    steps_.add(errand.first_byte - errand.due, met ? met.mapped() : Visit::Progress{});
+void Crowd::note_visit(const Errand& errand, std::string_view failure, Watch watch) {
+  if (errand.key.slice < 0 || elapsed() >= errand.apart) return;
+  const Duration wait = (failure.empty() ? errand.first_byte : loop_.now()) - errand.due;
+  // One that found a session open has made no progress.
+  if (failure.empty() && !watch.progress) watch.progress.emplace();
+  if (failure.empty()) steps_.add(wait, *watch.progress);
+  troubles_.add({&errand.caller.origin(), errand.due, wait, std::string(failure), watch.said,
+                 errand.target, errand.hosts_colour, watch.progress, std::move(watch.trail)});
 }
 
 void Crowd::visit(Traffic& traffic, Time due) {
   Errand& errand = open(traffic);
+  const auto watch = watches_.insert({&errand.caller, {errand.service, {}}});
   ask(errand, due);
   errand.reader.hang_up();
   errand.reader.on_page = [&errand](Time first_byte) { errand.first_byte = first_byte; };
-  errand.reader.on_over = [this, &errand](std::string_view outcome) {
+  errand.reader.on_over = [this, &errand, watch](std::string_view outcome) {
     const bool dead = errand.traffic.kind == Traffic::kDead;
     const Duration whole = loop_.now() - errand.due;
-    note_steps(errand, outcome.empty());
     if (outcome == (dead ? describe(Fault::kNotFound).name : "")) {
       tally_.succeed(key_now(errand), dead ? whole : errand.first_byte - errand.due, whole);
-      if (errand.first_byte - errand.due > Troubles::kSlow) note_trouble(errand, "slow");
     } else {
       if (outcome.empty()) outcome = "wrong_bytes";
       tally_.fail(key_now(errand), outcome);
-      note_trouble(errand, outcome);
     }
+    if (outcome == "reset") note_reset(errand);
+    if (!dead) note_visit(errand, outcome, std::move(watch->second.second));
+    watches_.erase(watch);
     errands_.remove(errand);
   };
 }
@@ -293,7 +340,7 @@ void Crowd::stream(Traffic& traffic) {
   errand.reader.on_over = [this, &errand, &traffic](std::string_view outcome) {
     if (errand.pause.running()) ask(errand, loop_.now());
     tally_.fail(key_now(errand), outcome.empty() ? "cut_short" : outcome);
-    note_trouble(errand, outcome);
+    if (outcome == "reset") note_reset(errand);
     errand.pause.start(std::max(traffic.pause, kLeastRest), [this, &errand, &traffic] {
       errands_.remove(errand);
       if (elapsed() < traffic.until) stream(traffic);

@@ -57,6 +57,12 @@ Flood::Flood(Loop& loop, Options options)
   while (origins_.size() < options_.clients) {
     origins_.emplace_back(loop,
                           Origin::Options{.network = options_.network, .heeds_refusals = false});
+    origins_.back().on_path = [this, &guard = newest_guards_[&origins_.back()]](
+                                  Colour, const wire::HopRole& role, const auto& path) {
+      if (path.empty()) return;
+      guard = path.front();
+      if (std::holds_alternative<wire::Await>(role)) ledger_.count_circuit(address_of(guard));
+    };
   }
   await_ready();
 }
@@ -164,6 +170,7 @@ void Flood::introduce(Shot& shot) {
     shot.reached_point = loop_.now();
     shot.target->failures = 0;
   };
+  introducer.on_accepted = [&shot] { shot.accepted = true; };
   introducer.on_resent = [this, &shot] { leave(shot); };
   introducer.on_met = [this, &shot](Meeting& /*meeting*/) { finish(shot, Outcome::kServed); };
   introducer.on_refused = [this, &shot](const wire::Refusal& refusal) {
@@ -181,6 +188,8 @@ void Flood::introduce(Shot& shot) {
 
 // A try that is overdue has its guard asked, as a visit's does, and that says if it is the cause.
 void Flood::await_point(Shot& shot) {
+  shot.guard = newest_guards_[shot.origin];
+  shot.accepted = false;
   await_reply(shot);
   shot.due.start(shot.origin->patience(colour(), kToPoint),
                  [&shot] { shot.introducer->suspect(); });
@@ -196,8 +205,7 @@ void Flood::await_reply(Shot& shot) {
       return give_up();
     }
     // The introduction has had no reply in time, but the point's own time counts from its arrival.
-    if (!std::exchange(shot.introduction->settled, true))
-      ledger_.close(Outcome::kSilent, shot.effort > 0, loop_.now() - shot.introduction->sent);
+    if (!std::exchange(shot.introduction->settled, true)) close(shot, Outcome::kSilent);
     shot.limit.start_at(*shot.reached_point + kGiveUpAfter, give_up);
   });
 }
@@ -213,7 +221,7 @@ void Flood::turn_away(Shot& shot) {
   const Duration wait = loop_.now() - introduction.sent;
   if (introduction.settled || wait > Ledger::kLatestRefusal || !is_held_back(shot)) return;
   introduction.settled = true;
-  ledger_.close(Outcome::kOverloaded, shot.effort > 0, wait);
+  close(shot, Outcome::kOverloaded);
 }
 
 void Flood::review(Shot& shot) {
@@ -243,7 +251,7 @@ void Flood::repeat_or_finish(Shot& shot, Outcome outcome) {
     return finish(shot, outcome);
   }
   shot.introduction->has_left |= shot.introducer->has_left();
-  if (shot.reached_point) ledger_.time_from_point(outcome, loop_.now() - *shot.reached_point);
+  time_from_point(shot, outcome);
   count_repeat(shot, outcome);
   shot.effort = 0;
   shot.reached_point.reset();
@@ -253,6 +261,32 @@ void Flood::repeat_or_finish(Shot& shot, Outcome outcome) {
     introduce(shot);
     await_point(shot);
   });
+}
+
+void Flood::close(const Shot& shot, Outcome outcome) {
+  const Duration wait = loop_.now() - shot.introduction->sent;
+  ledger_.close(outcome, shot.effort > 0, wait);
+  const bool replied = outcome == Outcome::kServed || outcome == Outcome::kBusy;
+  if (!replied || wait > Ledger::kLongestWait) explain(shot, outcome);
+}
+
+void Flood::time_from_point(const Shot& shot, Outcome outcome) {
+  if (shot.reached_point) ledger_.time_from_point(outcome, loop_.now() - *shot.reached_point);
+}
+
+void Flood::explain(const Shot& shot, Outcome outcome) {
+  const bool is_sent = shot.introducer->has_left();
+  const std::string_view stage = shot.accepted        ? "accepted"
+                                 : shot.reached_point ? "held"
+                                 : is_sent            ? "sent"
+                                                      : "unsent";
+  ledger_.explain({(shot.introduction->sent - began()) / 10s * 10, outcome, stage,
+                   address_of(shot.guard), is_sent ? address_of(shot.target->point.relay) : ""});
+}
+
+std::string Flood::address_of(const NodeId& relay) const {
+  const RelayInfo* listed = origins_.front().roster()->find(relay);
+  return listed == nullptr ? "" : listed->addresses.front().to_string();
 }
 
 // A try that never leaves after its introduction has had its outcome is no part of that one.
@@ -280,11 +314,11 @@ void Flood::settle(Shot& shot, Outcome outcome) {
   shot.limit.stop();
   shot.due.stop();
   shot.review.stop();
-  if (shot.reached_point) ledger_.time_from_point(outcome, loop_.now() - *shot.reached_point);
+  time_from_point(shot, outcome);
   turn_away(shot);
   if (!shot.introduction->settled) {
     if (outcome == Outcome::kSilent && !shot.introducer->has_left()) ledger_.count_unsent();
-    ledger_.close(outcome, shot.effort > 0, loop_.now() - shot.introduction->sent);
+    close(shot, outcome);
   } else if (outcome == Outcome::kServed || outcome == Outcome::kBusy) {
     ledger_.count_answer_afterwards();
   } else {

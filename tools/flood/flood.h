@@ -74,6 +74,8 @@ class Flood {
         : target(std::move(aim)), limit(scheduler), due(scheduler), review(scheduler) {}
     std::shared_ptr<Target> target;
     Origin* origin = nullptr;
+    // That of its client's newest circuit, when this try began.
+    NodeId guard;
     std::unique_ptr<Introducer> introducer;
     puzzle::Effort effort = 0;
     // Set until its last try has ended.
@@ -81,6 +83,7 @@ class Flood {
     bool preparing = false;
     // When the point said that it held this try.
     std::optional<Time> reached_point;
+    bool accepted = false;
     Timer limit;
     Timer due;
     Timer review;
@@ -99,6 +102,10 @@ class Flood {
   bool is_held_back(const Shot& shot) const;
   void turn_away(Shot& shot);
   void review(Shot& shot);
+  void close(const Shot& shot, Outcome outcome);
+  void time_from_point(const Shot& shot, Outcome outcome);
+  void explain(const Shot& shot, Outcome outcome);
+  std::string address_of(const NodeId& relay) const;
   void count_repeat(const Shot& shot, Outcome outcome);
   void note_failure(Target& target) const;
   void fail(Shot& shot, Setback setback);
@@ -121,6 +128,7 @@ class Flood {
   std::optional<Fetched> descriptor_;
   std::vector<std::shared_ptr<Target>> targets_;
   std::map<Origin*, std::shared_ptr<VisitCircuits>> kept_;
+  std::map<const Origin*, NodeId> newest_guards_;
   Owned<Shot> shots_;
   Ledger ledger_;
   std::optional<Time> began_;

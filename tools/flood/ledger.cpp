@@ -4,6 +4,15 @@
 #include <nlohmann/json.hpp>
 
 namespace lh::flood {
+namespace {
+
+// By Outcome. A reply is a miss only if it is late.
+constexpr std::array kMissNames{"served_late", "busy_late",       "gone",       "unheard",
+                                "refused",     "point_unreached", "point_lost", "rendezvous_lost",
+                                "overloaded",  "silent"};
+static_assert(kMissNames.size() == static_cast<std::size_t>(Outcome::kMaxValue) + 1);
+
+}  // namespace
 
 void Ledger::open(unsigned effort) {
   ++sent_;
@@ -40,6 +49,11 @@ Json Ledger::summary() const {
   const auto percentile = [&](std::size_t percent) {
     return waits.empty() ? 0 : in_seconds(waits[(waits.size() - 1) * percent / 100]);
   };
+  Json misses = Json::array();
+  for (const auto& [miss, count] : misses_) {
+    misses.push_back({miss.at_s, kMissNames.at(static_cast<std::size_t>(miss.outcome)), miss.stage,
+                      miss.guard, miss.point, count});
+  }
   return {{"balanced", balanced()},
           {"sent", sent_},
           {"served", count(Outcome::kServed)},
@@ -66,6 +80,8 @@ Json Ledger::summary() const {
             {"rendezvous_lost", repeats(Outcome::kRendezvousLost)},
             {"silent", repeats(Outcome::kSilent)}}},
           {"repeated_by_point", repeats_by_point_},
+          {"circuits_by_guard", circuits_by_guard_},
+          {"misses", misses},
           {"surplus", surplus_},
           {"paid", paid_},
           {"paid_and_served", paid_served_},

@@ -43,6 +43,21 @@ class Ledger {
   void repeat(Outcome outcome, const std::string& point);
   // The wait counts from the first try.
   void close(Outcome outcome, bool paid, Duration wait);
+  // One has had neither a greeting nor busy in time.
+  struct Miss {
+    // When it was first sent, in whole tens of seconds of the flood.
+    std::int64_t at_s = 0;
+    Outcome outcome{};
+    // How far its last try had come.
+    std::string_view stage;
+    // Addresses.
+    std::string guard;
+    std::string point;
+    auto operator<=>(const Miss&) const = default;
+  };
+  void explain(const Miss& miss) { ++misses_[miss]; }
+  // A rendezvous circuit has left by the guard at that address.
+  void count_circuit(const std::string& guard) { ++circuits_by_guard_[guard]; }
   // A silent one, whose circuits were never built.
   void count_unsent() { ++unsent_; }
   // A repeat of one that had not left, behind a guard that said that it had no room.
@@ -77,6 +92,8 @@ class Ledger {
   Counts counts_{};
   Counts repeats_{};
   std::map<std::string, std::uint64_t> repeats_by_point_;
+  std::map<std::string, std::uint64_t> circuits_by_guard_;
+  std::map<Miss, std::uint64_t> misses_;
   std::vector<Duration> waits_;
   Duration longest_{};
   Duration longest_refusal_{};

@@ -13,11 +13,13 @@ import pytest
 from harness.program import BINARY, PATIENCE, ROOT
 from harness.scenarios import RIG, needs_namespaces, play, report_of, rig
 
+from rig.checks.events import read_log
 from rig.checks.timeline import Timeline
 from rig.fabric import Fabric
 from rig.plan import Plan, local_addresses
 from rig.report import time_spent
-from rig.report.blame import Blame
+from rig.report.blame import Blame, table_of
+from rig.report.cases import RECORDED, classes_of, read_cases
 from rig.report.goals import check_goals, judge_goal
 from rig.report.steadiness import recovery
 from rig.report.waits import Outcomes, Requests
@@ -96,30 +98,64 @@ def test_what_failed_or_never_ended_waits_for_ever():
     assert outcomes.served == 98 and outcomes.failures == {"timeout": 1, "unfinished": 1}
 
 
-def test_a_failure_is_laid_at_its_host_its_guards_and_their_machines():
-    nodes = {"client-0": 0, "host-0": 1, "host-1": 2, "relay-0": 3, "relay-1": 4}
-    endpoints = {"10.0.0.4:1": "relay-0", "10.0.0.5:1": "relay-1"}
-    run = {"origin": 0, "period": 60, "shaped": True, "nodes": nodes, "endpoints": endpoints}
-    troubles = [
-        [0, "timeout", 0, "amber", "10.0.0.4:1", 3],
-        [0, "busy", 1, "amber", "10.0.0.4:1", 2],
-        [20, "slow", 1, "amber", "", 7],
-    ]
-    guards = {"amber": ["10.0.0.5:1"], "blue": ["10.0.0.4:1"]}
-    events = [
+def blame_of(cases, *events):
+    """Each relay has a machine of its own. Relay 1 is throttled, and 2 is full at first."""
+    nodes = {"client-0": 10, "host-0": 11, "host-1": 12} | {f"relay-{n}": n for n in range(4)}
+    endpoints = {f"10.0.0.{n}:1": f"relay-{n}" for n in range(4)}
+    run = {"origin": 0, "period": 60, "shaped": False, "nodes": nodes, "endpoints": endpoints}
+    usage = {"kind": "usage", "cpu_s": 30, "lag_ms": 9}
+    events += (
         {"kind": "network"} | run,
-        {"kind": "crowd", "node": "client-0", "at_s": 20, "troubles": troubles},
-        {"kind": "crowd", "node": "host-0", "at_s": 0, "guards": guards},
-        {"kind": "usage", "machine": 2, "at_s": 0, "lag_ms": 900},
-        {"kind": "usage", "machine": 2, "at_s": 20, "lag_ms": 9},
-        {"kind": "fault", "machine": 4, "node": "relay-1", "action": "throttle", "start": 0},
+        {"kind": "crowd", "node": "client-0", "at_s": 20, "cases": cases},
+        {"kind": "crowd", "node": "host-0", "at_s": 0, "guards": {"amber": ["10.0.0.1:1"]}},
+        usage | {"machine": 2, "at_s": 0, "busy_s": 26},
+        usage | {"machine": 2, "at_s": 20, "busy_s": 25},
+        usage | {"machine": 12, "at_s": 0, "busy_s": 30, "lag_ms": 900},
+        {"kind": "fault", "machine": 1, "node": "relay-1", "action": "throttle", "start": 0},
+    )
+    timeline, slices = Timeline([event | {"end": 30} for event in events]), range(0, 30, 10)
+    return Blame(timeline, slices, read_cases(timeline, slices)).describe()
+
+
+def case(at_s, outcome, weight, steps=(4, 4, 4, 7), host=0, said="", **relays):
+    relays = {"guard": [0], "hosts_guard": [3]} | relays
+    path = [relays.get(position, []) for position in RECORDED]
+    return [at_s, 2, outcome, said, weight, host, "amber", steps, path]
+
+
+def test_a_failure_is_laid_at_its_host_its_guards_and_their_machines():
+    unjoined = case(0, "timeout", 3, hosts_guard=[])
+    blame = blame_of([unjoined, case(0, "busy", 2, host=1, said="host"), case(20, "slow", 7)])
+    assert blame["starved_machines"] == {"12": [0]} and blame["full_machines"] == [2, 0, 0]
+    counts = {cause: (row["failed"], row["slow"]) for cause, row in blame["positions"].items()}
+    assert counts == {"host full": (2, 0), "hosts_guard faulted": (3, 0), "none of these": (0, 7)}
+    assert blame["failed"]["guard"] == {"relay-0 on 0": 5}
+    assert blame["failed"]["machine"] == {"0": 5, "10": 5, "1": 3, "11": 3, "3": 2, "12": 2}
+    assert blame["failed"]["said"] == {"timeout": 3, "busy by host": 2}
+
+
+def test_slow_visits_are_set_beside_quick_ones_that_met_the_same():
+    cases = [
+        case(0, "slow", 10, steps=(4, 4, 9, 10), rendezvous=[2]),
+        case(0, "slow", 5, steps=(4, 4, 4, 40), rendezvous=[2], hosts_middle=[1]),
+        case(0, "slow", 5, steps=(40, 4, 4, 7), middle=[3, 0, 1]),
+        case(0, "quick", 30, rendezvous=[2]),
+        case(20, "quick", 70, rendezvous=[2]),
     ]
-    blame = Blame(Timeline([event | {"end": 5} for event in events]), range(0, 30, 10)).describe()
-    assert blame["starved_machines"] == {"2": [0]}
-    assert blame["failed"]["cause"] == {"hosts_guard faulted": 3, "host starved": 2}
-    assert blame["failed"]["guard"] == {"relay-0 on 3": 5}
-    assert blame["failed"]["machine"] == {"0": 5, "3": 5, "1": 3, "4": 3, "2": 2}
-    assert blame["slow"]["visits"] == 7 and blame["slow"]["cause"] == {"none of these": 7}
+    assert list(table_of(blame_of(cases)))[2:] == [
+        "| rendezvous full | 0 | 15 | 75.0% | 30.0% | 25.0% | 0; 0; 10; 5 |",
+        "| later_try faulted | 0 | 5 | 25.0% | 0.0% | 100.0% | 5; 0; 0; 0 |",
+        "| none of these | 0 | 0 | 0.0% | 70.0% | 0.0% | 0; 0; 0; 0 |",
+    ]
+
+
+def test_an_introduction_with_no_answer_is_laid_at_its_guard():
+    misses = [[0, "silent", "unsent", "10.0.0.2:1", "", 9]]
+    answer = {"circuits_by_guard": {"10.0.0.2:1": 40}, "misses": misses}
+    event = {"kind": "flood", "machine": 10, "start": 0, "answer": answer}
+    (flood,) = blame_of([], event)["floods"]
+    assert flood["guards"] == {"relay-2 on 2": 40}
+    assert flood["misses"] == {"from 0 s: silent, unsent, guard relay-2 on 2 (full)": 9}
 
 
 def test_the_slowest_visits_steps_are_set_beside_the_typical_ones():
@@ -294,6 +330,17 @@ def test_a_run_here_makes_its_faults_and_misses_an_impossible_goal(tmp_path):
     if "bbr" in open("/proc/sys/net/ipv4/tcp_allowed_congestion_control").read():
         assert report["congestion_of_sockets"]["bbr"], "links choose their own"
     assert report == report_of("report", tmp_path / "events.jsonl.xz")
+
+
+@needs_namespaces
+def test_a_slow_visit_is_recorded_with_both_halves_of_its_paths(tmp_path):
+    scenario = TINY.partition("faults")[0].replace("round_trip_ms = 10", "round_trip_ms = 300")
+    (file := tmp_path / "far.toml").write_text(scenario.replace("rate = 3", "rate = 3, cold = 1"))
+    blame = play(tmp_path, file)["blame"]
+    assert blame["slow"]["visits"] > 20 and not blame["lacking_hosts_half"]
+    cases = list(read_cases(Timeline(read_log([tmp_path])), range(0, 20, 10)))
+    assert all(case.nodes[position] for case in cases for position in RECORDED), cases
+    assert Counter(classes_of(cases).values()).keys() == {"pinnable", "visible"}
 
 
 @needs_namespaces
