@@ -96,7 +96,7 @@ An answer is no receipt. These are all of `run`'s doubts:
 - If the disk refuses a change, the command fails, and the change holds while the client keeps trying to store it. Interrupting `name follow` before the list has come calls it off.
 - With `--json`, `name add` gives `name` and `address`; `follow` gives `label`, `address`, `serial` and `count`; `remove` and `unfollow` give `removed` and `unfollowed`; `refresh` gives `lists`; and `list` gives `names` and `lists`, each with `trouble` if its last fetch failed.
 - Inside `run`, if the client cannot tell whether it knows a name, the lookup fails as temporary: at once if it sleeps, and otherwise after 20 s.
-- A list's names give `timeout` while the client cannot reach the network for its first fetch. An outage or a sleep begins that fetch again. `name sign` notes its serial in `DIR/SERVICE.serial`.
+- A list's names give `timeout` while the client cannot reach the network to confirm it. An outage or a sleep begins that fetch again. `name sign` notes its serial in `DIR/SERVICE.serial`.
 - A window of `browse` opens the other names of its list by their addresses, since a browser would let them share cookies.
 
 ## Health checks, loops and units
@@ -116,7 +116,7 @@ An answer is no receipt. These are all of `run`'s doubts:
   `aria2c -c` over a copy of the full size checks it, so its first request waits while `share` reads the file twice, and it gets one connection. The version's ETag serves as its link does.
 - On a file system other than ext4, XFS and Btrfs, a write through `mmap` may leave no time stamp, so each refresh makes `share` read again what it has sent.
 - `receive` answers 400 to a part of a file, 411 with no length, 415 to a coded upload, a nested form or a message that is not UTF-8, 413 to a message over 1 MB, 501 to another method than `PUT` or `POST`, and 500 if it cannot write.
-  A message's lines end in LF. Where the disk reports no size, free memory counts instead. On exFAT through FUSE, a crash may leave an empty file under an upload's name.
+  A message's lines end in LF. Where the disk reports no size, free memory counts instead. A file from the form has the attribute `user.part`, by which a repeat is known.
 - Both commands take 128 visitors, and 128 connections beyond each one's first. A visitor who has yet to ask for anything gives up its place. A session with as many connections as are still free waits its turn, and gets 503 after 5 s.
 - A bridge's last line is in `keys/line`. A backup from 0.4.0 has none. A file that the transport program removes is kept in `keys/transport-removed/`.
 - After a seizure with only one host left, stopping it and restoring `NAME.clients` and `NAME.revoked` from before undoes the thief's revocations too.

@@ -71,7 +71,7 @@ bool create_from_draft(int folder, const Path& path, ByteSpan content) {
   const LockedFile file(folder, draft);
   if (!file || !write_all(file.get(), content)) return false;
   if (rename_new(folder, draft.c_str(), folder, path.filename().c_str()))
-    return fsync(file.get()) == 0;
+    return sync_renamed(file.get(), folder);
   return errno == EOPNOTSUPP && sync_folder(folder) && write_new(path, content);
 }
 
@@ -81,12 +81,9 @@ bool finish_creating(const Path& path, bool created) {
   return created;
 }
 
-// On FAT a file's size is a part of its name, and only a sync of the file stores it. Nor does a
-// sync of a folder reach every FUSE file system.
-void sync_renamed(const Path& path) {
+void store_rename(const Path& path) {
   const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!file || fsync(file.get()) != 0) fail("sync", path);
-  sync_parent(path);
+  if (!file || !sync_renamed(file.get(), open_parent(path).get())) fail("sync", path);
 }
 
 // Undoing this writes no content, so it works on a disk that has begun to refuse that. False if
@@ -99,7 +96,7 @@ bool replace_or_undo(const Path& draft, const Path& path) {
   if (renameat2(AT_FDCWD, draft.c_str(), AT_FDCWD, path.c_str(), is_new ? 0 : RENAME_EXCHANGE) != 0)
     return false;
   try {
-    sync_renamed(path);
+    store_rename(path);
   } catch (const Error&) {
     std::ignore = is_new ? unlink(path.c_str()) : rename(draft.c_str(), path.c_str());
     throw;
@@ -156,7 +153,7 @@ void replace_file(const Path& path, ByteSpan content, IfUnsynced left) {
   unlink(draft.c_str());
   if (write_new(draft, content)) {
     if (left == IfUnsynced::kOld && replace_or_undo(draft, path)) return;
-    if (rename(draft.c_str(), path.c_str()) == 0) return sync_renamed(path);
+    if (rename(draft.c_str(), path.c_str()) == 0) return store_rename(path);
   }
   const int code = errno;
   unlink(draft.c_str());

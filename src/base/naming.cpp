@@ -8,15 +8,6 @@
 #include <cstdio>
 
 namespace lh {
-bool rename_over_own(int from_folder, const char* from, int to_folder, const char* to) {
-  if (!FileDescriptor(openat(to_folder, to, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600)))
-    return false;
-  if (renameat(from_folder, from, to_folder, to) == 0) return true;
-  const int code = errno;
-  unlinkat(to_folder, to, 0);
-  errno = code;
-  return false;
-}
 
 // Only whoever has locked the file may remove or rename it. So a lock counts only if the file still
 // has the name afterwards.
@@ -69,6 +60,17 @@ bool rename_new(int from_folder, const char* from, int to_folder, const char* to
   return false;
 }
 
+bool rename_if_free(int from_folder, const char* from, int to_folder, const char* to) {
+  if (TEMP_FAILURE_RETRY(flock(to_folder, LOCK_EX)) != 0) return false;
+  struct stat taken {};
+  if (fstatat(to_folder, to, &taken, AT_SYMLINK_NOFOLLOW) == 0) errno = EEXIST;
+  const bool is_renamed = errno == ENOENT && renameat(from_folder, from, to_folder, to) == 0;
+  const int code = errno;
+  flock(to_folder, LOCK_UN);
+  errno = code;
+  return is_renamed;
+}
+
 bool link_unnamed(int file, int folder, const char* name) {
   const std::string opened = "/proc/self/fd/" + std::to_string(file);
   if (linkat(AT_FDCWD, opened.c_str(), folder, name, AT_SYMLINK_FOLLOW) != 0) {
@@ -85,5 +87,9 @@ bool link_unnamed(int file, int folder, const char* name) {
 
 // EINVAL is the answer of a file system that has no such call, such as a disc's.
 bool sync_folder(int folder) { return fsync(folder) == 0 || errno == EINVAL; }
+
+// On FAT a file's size is a part of its name, and only a sync of the file stores it. Nor does a
+// sync of a folder reach every FUSE file system.
+bool sync_renamed(int file, int folder) { return fsync(file) == 0 && sync_folder(folder); }
 
 }  // namespace lh

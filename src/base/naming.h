@@ -32,9 +32,9 @@ class LockedFile {
 // As renameat, but it fails with EEXIST rather than replace a file, and with EOPNOTSUPP if the file
 // system cannot do that in one step.
 [[nodiscard]] bool rename_new(int from_folder, const char* from, int to_folder, const char* to);
-// For such a file system. It first takes the name with an empty file, which a crash can leave.
-[[nodiscard]] bool rename_over_own(int from_folder, const char* from, int to_folder,
-                                   const char* to);
+// For such a file system. It looks and then renames, under a lock on `to_folder`. Other programs do
+// not take that lock, so `to` must be a name that they would not choose.
+[[nodiscard]] bool rename_if_free(int from_folder, const char* from, int to_folder, const char* to);
 
 // Names a file that was opened with O_TMPFILE. It fails with EEXIST rather than replace a file, and
 // with EOPNOTSUPP if there is no /proc, or there are no links.
@@ -42,5 +42,7 @@ class LockedFile {
 
 // Returns once the folder's names are on disk, as far as its file system can be asked.
 [[nodiscard]] bool sync_folder(int folder);
+// The same for a file that has just been renamed into that folder.
+[[nodiscard]] bool sync_renamed(int file, int folder);
 
 }  // namespace lh

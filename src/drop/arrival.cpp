@@ -13,6 +13,12 @@ namespace {
 
 constexpr std::string_view kPrefix = ".incomplete-";
 constexpr std::size_t kNameBytes = 8;
+constexpr int kMostJoins = 8;
+
+// As long as an upload's own name, and then the tag.
+std::string folder_of_tip(const std::string& tag) {
+  return std::string(kPrefix) + std::string(2 * kNameBytes, '0') + tag;
+}
 
 }  // namespace
 
@@ -33,22 +39,38 @@ Arrival::Arrival(Path inbox)
 }
 
 Arrival::~Arrival() {
-  if (left_) return;
   unlinkat(inbox_.get(), name_.c_str(), AT_REMOVEDIR);
+  if (tip_.empty() || left_) return;
+  unlinkat(inbox_.get(), (tip_ + "/" + name_).c_str(), AT_REMOVEDIR);
+  // It fails while another try is in it.
+  unlinkat(inbox_.get(), tip_.c_str(), AT_REMOVEDIR);
   // Or a power cut would have a whole tip called cut.
-  if (tagged_) std::ignore = sync_folder(inbox_.get());
+  std::ignore = sync_folder(inbox_.get());
 }
 
 void Arrival::set_tag(const std::string& tag) {
-  const std::string tagged = name_ + tag;
-  if (renameat(inbox_.get(), name_.c_str(), inbox_.get(), tagged.c_str()) != 0) {
+  tip_ = folder_of_tip(tag);
+  // Another try, or a sweep, may remove the tip's folder before this try is in it.
+  for (int tries = 1; !join_tip(); ++tries) {
+    if (errno != ENOENT) fail_to("begin");
     // Whoever has cleared the inbox must not fail an upload.
-    if (errno == ENOENT) return;
-    fail_to("begin");
+    if (tries == kMostJoins) return;
   }
-  name_ = tagged;
-  tagged_ = true;
   if (!sync_folder(inbox_.get())) fail_to("store");
+}
+
+bool Arrival::join_tip() {
+  if (mkdirat(inbox_.get(), tip_.c_str(), 0700) != 0 && errno != EEXIST) return false;
+  tip_lock_ = FileDescriptor(openat(inbox_.get(), tip_.c_str(), O_DIRECTORY | O_CLOEXEC));
+  if (!tip_lock_) return false;
+  flock(tip_lock_.get(), LOCK_SH);
+  return mkdirat(tip_lock_.get(), name_.c_str(), 0700) == 0;
+}
+
+void Arrival::clear_tag(const std::string& tag) {
+  tip_ = folder_of_tip(tag);
+  std::error_code missing;
+  remove_all(path_ / tip_, missing);
 }
 
 void Arrival::sweep(const Path& inbox, const std::function<void(const std::string& tag)>& on_cut) {

@@ -9,6 +9,9 @@ namespace lh::drop {
 
 // The trace that an upload has in its inbox while it lasts: a hidden folder, which is locked. What
 // is in it is deleted with this object. It throws as IncomingFile does.
+//
+// A tip with a tag has a second hidden folder, which all its tries share. That holds an empty one
+// for each try whose end is not yet recorded.
 class Arrival {
  public:
   explicit Arrival(Path inbox);
@@ -21,18 +24,24 @@ class Arrival {
 
   // Returns once a crash would leave `sweep` that tag.
   void set_tag(const std::string& tag);
+  // The tip is whole, so no try of it leaves `sweep` that tag.
+  void clear_tag(const std::string& tag);
   // Its tag's note could not be written, so the next start is to.
-  void leave_to_sweep() { left_ = tagged_; }
+  void leave_to_sweep() { left_ = true; }
   const Path& inbox() const { return path_; }
   int folder() const { return folder_.get(); }
 
  private:
+  bool join_tip();
+
   const Path path_;
   // The inbox may be renamed meanwhile.
   const FileDescriptor inbox_;
-  std::string name_;
+  const std::string name_;
   FileDescriptor folder_;
-  bool tagged_ = false;
+  // The name of the tip's folder, if it has a tag.
+  std::string tip_;
+  FileDescriptor tip_lock_;
   bool left_ = false;
 };
 

@@ -61,6 +61,16 @@ std::pair<std::string_view, std::string_view> split_extension(std::string_view n
 
 std::string hidden_name() { return to_hex(ByteSpan(Secret::generate().bytes).first(8)); }
 
+// The first copy's name that `take` accepts. Nothing, with errno, if it fails for another reason.
+std::optional<std::string> take_first(const std::string& name,
+                                      const std::function<bool(const char*)>& take) {
+  for (int copy = 1;; ++copy) {
+    std::string tried = name_of_copy(name, copy);
+    if (take(tried.c_str())) return tried;
+    if (errno != EEXIST) return std::nullopt;
+  }
+}
+
 }  // namespace
 
 std::string safe_name(std::string_view given) {
@@ -70,6 +80,11 @@ std::string safe_name(std::string_view given) {
   const std::string name = cleaned(stem, kLongestName) + cleaned(extension, kLongestExtension);
   if (name.empty()) return "upload";
   return name[0] == '.' || name[0] == '-' ? "_" + name : name;
+}
+
+std::string name_of_copy(const std::string& name, int copy) {
+  const auto [stem, extension] = split_extension(name);
+  return copy == 1 ? name : fmt::format("{} ({}){}", stem, copy, extension);
 }
 
 IncomingFile::IncomingFile(const Arrival& arrival) : arrival_(arrival) {
@@ -124,35 +139,34 @@ void IncomingFile::set_aside() {
   finish();
 }
 
-bool IncomingFile::take_name(int folder, const std::string& name) {
+bool IncomingFile::take_name(int folder, const char* name) {
   if (hidden_.empty()) {
-    if (link_unnamed(file_.get(), folder, name.c_str())) return true;
+    if (link_unnamed(file_.get(), folder, name)) return true;
     if (errno != EOPNOTSUPP) return false;
     set_aside();
   }
   const char* from = hidden_.c_str();
   if (!file_) file_ = FileDescriptor(openat(arrival_.folder(), from, O_WRONLY | O_CLOEXEC));
-  if (!file_) return false;
-  return rename_new(arrival_.folder(), from, folder, name.c_str()) ||
-         (errno == EOPNOTSUPP && rename_over_own(arrival_.folder(), from, folder, name.c_str()));
+  return file_ && rename_new(arrival_.folder(), from, folder, name);
 }
 
-Path IncomingFile::keep(const std::string& name) {
+Path IncomingFile::keep(const FileNames& names) {
   // Whichever folder has the path by now, so that the path that is returned is true.
   const FileDescriptor folder = open_inbox(arrival_.inbox());
-  const auto [stem, extension] = split_extension(name);
-  std::string kept = name;
-  for (int copy = 2; !take_name(folder.get(), kept); ++copy) {
-    if (errno != EEXIST) fail_to("name");
-    kept = fmt::format("{} ({}){}", stem, copy, extension);
+  auto kept = take_first(names.usual, [&](auto name) { return take_name(folder.get(), name); });
+  // Holding the name with an empty file would let a job collect that, and then delete the real one.
+  if (!kept && errno == EOPNOTSUPP) {
+    kept = take_first(names.tagged, [&](auto name) {
+      return rename_if_free(arrival_.folder(), hidden_.c_str(), folder.get(), name);
+    });
   }
-  // On FAT and FUSE only a sync of the file stores a rename. The old name must go for good too, or
-  // a sweep would free what the new one points to.
-  const bool is_stored = std::exchange(hidden_, {}).empty() ||
-                         (fsync(file_.get()) == 0 && sync_folder(arrival_.folder()));
-  if (is_stored && sync_folder(folder.get())) return arrival_.inbox() / kept;
+  if (!kept) fail_to("name");
+  // The old name must go for good too, or a sweep would free what the new one points to.
+  const bool is_moved =
+      std::exchange(hidden_, {}).empty() || sync_renamed(file_.get(), arrival_.folder());
+  if (is_moved && sync_folder(folder.get())) return arrival_.inbox() / *kept;
   const int code = errno;
-  unlinkat(folder.get(), kept.c_str(), 0);
+  unlinkat(folder.get(), kept->c_str(), 0);
   fail_to("store", code);
 }
 

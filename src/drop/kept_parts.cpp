@@ -1,20 +1,71 @@
 #include "drop/kept_parts.h"
 
+#include <sys/xattr.h>
+
+#include <fstream>
+
+#include "base/naming.h"
+#include "drop/room.h"
+
 namespace lh::drop {
+namespace {
+
+constexpr std::size_t kBlock = std::size_t{256} << 10;
+constexpr auto kAttribute = "user.part";
+
+// A file is read only if it has the form's mark or tag, since the time that it takes would show
+// what the inbox holds.
+std::optional<Path> find_in_inbox(const KeptParts::Part& part) {
+  std::error_code missing;
+  Path found = part.inbox / part.names.tagged;
+  for (int copy = 1;; ++copy) {
+    const Path path = part.inbox / name_of_copy(part.names.usual, copy);
+    if (!exists(symlink_status(path, missing))) break;
+    if (part.mark.is_on(path)) found = path;
+  }
+  if (file_size(found, missing) != part.size || !part.mark.matches_content(found)) return {};
+  return sync_folder(open_inbox(part.inbox).get()) ? std::optional(found) : std::nullopt;
+}
+
+}  // namespace
 
 KeptParts::Mark::Mark(std::string_view ticket, std::string_view name) {
   const Digest key = hash("part of a form", {bytes_of(ticket), bytes_of(name)});
-  crypto_generichash_init(&state_, key.bytes.data(), key.bytes.size(), sizeof(Digest::bytes));
+  crypto_generichash_init(&blank_, key.bytes.data(), key.bytes.size(), sizeof(Digest::bytes));
+  state_ = blank_;
 }
 
 void KeptParts::Mark::add(ByteSpan content) {
   crypto_generichash_update(&state_, content.data(), content.size());
 }
 
-Digest KeptParts::Mark::finish() {
+Digest KeptParts::Mark::digest() const {
   Digest digest;
-  crypto_generichash_final(&state_, digest.bytes.data(), digest.bytes.size());
+  crypto_generichash_state state = state_;
+  crypto_generichash_final(&state, digest.bytes.data(), digest.bytes.size());
   return digest;
+}
+
+bool KeptParts::Mark::put_on(const IncomingFile& file) const {
+  const Digest own = digest();
+  return fsetxattr(file.descriptor(), kAttribute, own.bytes.data(), own.bytes.size(), 0) == 0;
+}
+
+bool KeptParts::Mark::is_on(const Path& file) const {
+  Digest found;
+  return lgetxattr(file.c_str(), kAttribute, found.bytes.data(), found.bytes.size()) > 0 &&
+         found == digest();
+}
+
+bool KeptParts::Mark::matches_content(const Path& file) const {
+  Mark other = *this;
+  other.state_ = blank_;
+  std::ifstream content(file, std::ios::binary);
+  for (std::string block(kBlock, '\0'); content;) {
+    content.read(block.data(), std::ssize(block));
+    other.add(bytes_of(block).first(static_cast<std::size_t>(content.gcount())));
+  }
+  return other.digest() == digest();
 }
 
 std::shared_ptr<KeptParts::Entry> KeptParts::entry_of(const Digest& part) {
@@ -30,21 +81,29 @@ std::shared_ptr<KeptParts::Entry> KeptParts::entry_of(const Digest& part) {
 }
 
 // A file that has left the inbox may have been deleted, and a second copy is better than none.
-void KeptParts::once(const Digest& part, const std::function<Path()>& store,
-                     Clock::time_point began) {
-  const std::shared_ptr<Entry> entry = entry_of(part);
+void KeptParts::once(const Part& part, const std::function<Path()>& store) {
+  const std::shared_ptr<Entry> entry = entry_of(part.mark.digest());
   const std::lock_guard turn(entry->mutex);
   std::error_code gone;
   const auto written = last_write_time(entry->file, gone);
-  if (began <= entry->forbidden || (!gone && written == entry->written)) return;
-  entry->file = store();
+  if (!gone && written == entry->written) return;
+  const std::optional<Path> earlier = find_in_inbox(part);
+  entry->file = earlier ? *earlier : store();
   entry->written = last_write_time(entry->file, gone);
 }
 
-void KeptParts::forbid(const Digest& part) {
-  const std::shared_ptr<Entry> entry = entry_of(part);
+void KeptParts::unless_whole(const Digest& tip, Clock::time_point began,
+                             const std::function<void()>& task) {
+  const std::shared_ptr<Entry> entry = entry_of(tip);
   const std::lock_guard turn(entry->mutex);
-  entry->forbidden = Clock::now();
+  if (began > entry->whole) task();
+}
+
+void KeptParts::note_whole(const Digest& tip, const std::function<void()>& task) {
+  const std::shared_ptr<Entry> entry = entry_of(tip);
+  const std::lock_guard turn(entry->mutex);
+  entry->whole = Clock::now();
+  task();
 }
 
 }  // namespace lh::drop

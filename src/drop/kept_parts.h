@@ -8,14 +8,14 @@
 #include <memory>
 #include <mutex>
 
-#include "base/files.h"
 #include "crypto/hash.h"
+#include "drop/incoming_file.h"
 
 namespace lh::drop {
 
 // The messages and files that have been stored from each copy of the form, so that sending it again
 // stores none of them twice. Any thread may use it. It forgets the oldest past kMost, and all at a
-// restart.
+// restart, and then goes by the files themselves.
 class KeptParts {
  public:
   using Clock = std::chrono::steady_clock;
@@ -27,25 +27,39 @@ class KeptParts {
    public:
     Mark(std::string_view ticket, std::string_view name);
     void add(ByteSpan content);
-    Digest finish();
+    // Of what has been added.
+    Digest digest() const;
+    // Stores that as an attribute of the file. False if its file system has none.
+    bool put_on(const IncomingFile& file) const;
+    bool is_on(const Path& file) const;
+    bool matches_content(const Path& file) const;
 
    private:
+    crypto_generichash_state blank_{};
     crypto_generichash_state state_{};
   };
+  struct Part {
+    const Mark& mark;
+    const Path& inbox;
+    const FileNames& names;
+    std::uint64_t size;
+  };
 
-  // Runs `store`, unless the file that it last gave for that part is still there as it was. A twin
-  // that comes meanwhile waits.
-  void once(const Digest& part, const std::function<Path()>& store,
-            Clock::time_point began = Clock::time_point::max());
-  // That part is not stored for any try that `began` before now.
-  void forbid(const Digest& part);
+  // Runs `store`, unless that part's file is still there as it was. A twin that comes meanwhile
+  // waits.
+  void once(const Part& part, const std::function<Path()>& store);
+
+  // These two take turns for each tip. The first runs `task` unless a try of it has been whole
+  // since `began`, and the second says that one is.
+  void unless_whole(const Digest& tip, Clock::time_point began, const std::function<void()>& task);
+  void note_whole(const Digest& tip, const std::function<void()>& task);
 
  private:
   struct Entry {
     std::mutex mutex;
     Path file;
     std::filesystem::file_time_type written;
-    Clock::time_point forbidden = Clock::time_point::min();
+    Clock::time_point whole = Clock::time_point::min();
   };
 
   std::shared_ptr<Entry> entry_of(const Digest& part);

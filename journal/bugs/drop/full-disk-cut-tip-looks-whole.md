@@ -10,4 +10,4 @@
 
 **Test.** `test_a_tip_that_a_full_disk_cut_has_its_note`, which failed without the fix.
 
-**Open.** Another model tester then sent that tip again, whole. The folder stayed, so the next start called it cut. A whole try should remove it.
+**Later.** If that tip was sent again, whole, [the next start called it cut](whole-tip-marked-incomplete.md).

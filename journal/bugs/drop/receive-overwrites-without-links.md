@@ -6,7 +6,7 @@
 
 **Cause.** It saw that the name was free and then renamed, under a lock that only our own writers take.
 
-**Fix.** It takes the name with an exclusive, empty file, and renames over that. Any other program finds the name taken.
+**Fix.** It takes the name with an exclusive, empty file, and renames over that. Any other program finds the name taken. That [let a collector lose files](collector-takes-empty-file.md), and has been replaced.
 
 **Cost.** On such a file system, a crash between the two steps leaves the empty file beside the whole `.incomplete-*`. Neither was printed or confirmed.
 

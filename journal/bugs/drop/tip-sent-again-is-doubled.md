@@ -10,6 +10,6 @@
 
 **What failed.** At first a part was not stored again even if it had left the inbox. Another model tester deleted a cut tip's fragment, and the source was then told "Received" for a message that was nowhere. A repeat after collecting is now a second copy, under the same tag.
 
-**Cost.** Uploads from the form are hashed. The memory of parts ends with the process, so after a restart a part is compared with the one file that has its tag and name. Files with no message are then stored again, and `test_files_alone_are_not_stored_twice_after_a_restart` is expected to fail. Files with no message have no tag, and so no note.
+**Cost.** Uploads from the form are hashed. The memory of parts ends with the process, so after a restart a part is compared with the one file that has its tag and name. Files with no message [were then stored again](files-alone-doubled-after-restart.md). Files with no message have no tag, and so no note.
 
 **Test.** The first three tests of `test_tip_endings.py`, which failed without the fix. [A crash's note](unfinished-files-in-inbox.md) came later.

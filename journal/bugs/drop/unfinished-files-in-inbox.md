@@ -14,6 +14,4 @@ A hidden folder alone was rejected, since `find` and `rsync` go into it. So was 
 
 **Test.** The first three tests of `test_tips_under_way.py`, which failed without the fix, and `Arrival.ASweepTakesWhatACrashLeftAndSparesAnotherDropsUpload`.
 
-**Open.** Another model tester found two more.
-- A whole try bars the note only in memory, so a crash writes one for a stalled earlier try. `test_a_crash_does_not_call_a_tip_cut_that_was_sent_again` is expected to fail.
-- With neither links nor `RENAME_NOREPLACE`, as on exFAT through FUSE, a name is first taken by an empty file. A tight loop of `mv` lost 0 to 10 files of 900. Without that file, [another program's would be overwritten](receive-overwrites-without-links.md). It has no test.
+**Later.** Another model tester found that [a whole tip could be marked as cut](whole-tip-marked-incomplete.md), and that [a collector could lose files on exFAT](collector-takes-empty-file.md).

@@ -1,7 +1,9 @@
 """`receive` answers 200 only if all that was sent is stored as it was meant."""
 
 import os
+import re
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import pytest
@@ -169,8 +171,31 @@ def test_with_no_links_a_file_that_another_program_makes_is_kept(lab, network, c
     assert set(take(inbox).values()) == made
 
 
+def test_with_no_links_a_job_that_collects_the_inbox_loses_nothing(lab, network, client, inbox):
+    """As `mv` to another disk does, it copies a file and deletes it a little later."""
+    address = receive_with_no_links(lab, network, inbox, "--inject=renameat:delay_enter=3s")
+    with client.connect(address) as stream:
+        stream.sendall(b"PUT /tip HTTP/1.1\r\nContent-Length: 4\r\n\r\nsent")
+        [seen] = eventually(lambda: list(inbox.glob("[!.]*")), "a file")
+        copy = seen.read_text()
+        assert read_all(stream).startswith(b"HTTP/1.1 200")
+    assert copy == "sent"
+
+
+def test_with_no_links_no_file_of_one_tip_replaces_another(lab, network, client, inbox):
+    address = receive_with_no_links(lab, network, inbox, "--inject=renameat:delay_enter=1s")
+    with ThreadPoolExecutor() as pool:
+        forms = (form(f'filename="message.txt"\r\n\r\n{text}\r\n') for text in "123")
+        sent = [pool.submit(status_of, client, address, "/.upload/one", *it) for it in forms]
+    assert [it.result() for it in sent] == [200] * 3
+    files = take(inbox)
+    assert sorted(files.values()) == ["1", "2", "3"] and not any("-message" in it for it in files)
+
+
 def test_a_file_system_with_no_links_and_no_sync_of_a_folder(lab, network, client, inbox):
     address = receive_with_no_links(lab, network, inbox)
     for text in ("one", "two"):
         assert status_of(client, address, "/tip", "-X", "PUT", "-d", text) == 200
-    assert take(inbox) == {"tip": "one", "tip (2)": "two"}
+    files = take(inbox)
+    assert sorted(files.values()) == ["one", "two"]
+    assert all(re.fullmatch(r"[0-9a-f]{8}-tip", name) for name in files)

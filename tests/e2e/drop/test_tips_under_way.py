@@ -12,7 +12,7 @@ import pytest
 from daemon.test_failed_writes import failing
 from drop.test_tip_endings import body_of, names_in, new_form, send
 from drop.test_tips import post_head
-from harness import eventually, known_issue, promised, read_all
+from harness import eventually, read_all
 from harness.drops import after, start
 from harness.scenarios import needs_namespaces
 
@@ -130,7 +130,6 @@ def test_a_file_that_was_renamed_is_synced_under_its_new_name(lab, network, clie
         eventually(lambda: re.search(rf"fsync\(\d+<{file}>", trace.read_text()), file, 20)
 
 
-@known_issue
 def test_a_crash_does_not_call_a_tip_cut_that_was_sent_again(lab, network, client, inbox):
     drop, address = start(lab, network, inbox, "receive", inbox)
     form = new_form(client, address)
@@ -140,12 +139,27 @@ def test_a_crash_does_not_call_a_tip_cut_that_was_sent_again(lab, network, clien
     drop.kill()
     drop.start()
     eventually(drop.lines, "the URL")
-    with promised():
-        assert names_in(inbox) == ["leak", "message.txt"]
+    assert names_in(inbox) == ["leak", "message.txt"]
 
 
-def send_around_a_restart(lab, network, client, inbox, *bodies):
-    drop, address = start(lab, network, inbox, "receive", inbox, "--keep-address")
+def test_a_start_does_not_call_a_tip_cut_whose_note_had_found_no_room(lab, network, client, inbox):
+    no_note = [*failing("linkat", None, "error=ENOSPC:when=2"), "-D"]
+    drop, address = start(lab, network, inbox, "receive", inbox, prefix=no_note)
+    form = new_form(client, address)
+    with client.connect(address) as stream:
+        stream.sendall(post_head(form, len(BODY)) + BODY[:-500])
+        eventually(lambda: names_in(inbox), "the message")
+    eventually(lambda: len(os.listdir(inbox)) == 2, "only the message and a trace of the cut")
+    assert names_in(inbox) == ["message.txt"]
+    send(client, address, form, BODY)
+    drop.stop()
+    drop.start()
+    eventually(drop.lines, "the URL")
+    assert names_in(inbox) == ["leak", "message.txt"]
+
+
+def send_around_a_restart(lab, network, client, inbox, *bodies, prefix=()):
+    drop, address = start(lab, network, inbox, "receive", inbox, "--keep-address", prefix=prefix)
     form = new_form(client, address)
     send(client, address, form, bodies[0])
     drop.stop()
@@ -160,8 +174,18 @@ def test_a_tip_is_not_stored_twice_after_a_restart(lab, network, client, inbox):
     assert names_in(inbox) == ["changed", "changed (2)", "message.txt", "same"]
 
 
-@known_issue
 def test_files_alone_are_not_stored_twice_after_a_restart(lab, network, client, inbox):
     send_around_a_restart(lab, network, client, inbox, body_of("", leak="1"))
-    with promised():
-        assert os.listdir(inbox) == ["leak"]
+    assert os.listdir(inbox) == ["leak"]
+
+
+def test_nor_is_one_whose_name_was_taken(lab, network, client, inbox):
+    (inbox / "leak").write_text("1")
+    send_around_a_restart(lab, network, client, inbox, body_of("", leak="1"))
+    assert sorted(os.listdir(inbox)) == ["leak", "leak (2)"]
+
+
+def test_nor_is_one_on_a_file_system_with_no_attributes(lab, network, client, inbox):
+    poor = [*failing("fsetxattr", None, "error=EOPNOTSUPP"), "-D"]
+    send_around_a_restart(lab, network, client, inbox, body_of("", leak="1"), prefix=poor)
+    assert names_in(inbox) == ["leak"]

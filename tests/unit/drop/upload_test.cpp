@@ -112,7 +112,7 @@ TEST(IncomingFile, ItReplacesNothingAndLeavesNothingUnlessKept) {
     const Arrival arrival(folder.path());
     IncomingFile file(arrival);
     file.write(bytes_of(name));
-    EXPECT_EQ(read_file(file.keep("a.txt")), copy_of(bytes_of(name)));
+    EXPECT_EQ(read_file(file.keep({"a.txt"})), copy_of(bytes_of(name)));
     EXPECT_TRUE(exists(folder.path() / name));
   }
   IncomingFile(Arrival(folder.path())).write(bytes_of("cut"));
@@ -130,7 +130,7 @@ TEST(IncomingFile, OneThatWasSetAsideIsKeptOrDeletedLikeAnother) {
       file->finish();
       file->set_aside();
     }
-    EXPECT_EQ(read_file(kept.keep("a")), copy_of(bytes_of("whole")));
+    EXPECT_EQ(read_file(kept.keep({"a"})), copy_of(bytes_of("whole")));
   }
   EXPECT_EQ(std::distance(std::filesystem::directory_iterator(folder.path()), {}), 1);
 }
@@ -145,7 +145,24 @@ TEST(Arrival, ASweepTakesWhatACrashLeftAndSparesAnotherDropsUpload) {
   std::vector<std::string> cut;
   Arrival::sweep(folder.path(), [&](const std::string& tag) { cut.push_back(tag); });
   EXPECT_EQ(cut, std::vector<std::string>{"22222222-"});
-  EXPECT_EQ(std::distance(std::filesystem::directory_iterator(folder.path()), {}), 1);
+  // The live upload's own folder, and its tip's.
+  EXPECT_EQ(std::distance(std::filesystem::directory_iterator(folder.path()), {}), 2);
+}
+
+TEST(Arrival, ATagIsLeftToTheSweepUntilATryIsWhole) {
+  for (const bool is_whole : {false, true}) {
+    const TempFolder folder;
+    for (const bool is_first : {true, false}) {
+      Arrival arrival(folder.path());
+      arrival.set_tag("11111111-");
+      if (is_first) arrival.leave_to_sweep();
+      if (!is_first && is_whole) arrival.clear_tag("11111111-");
+    }
+    int cut = 0;
+    Arrival::sweep(folder.path(), [&](const std::string& /*tag*/) { ++cut; });
+    EXPECT_EQ(cut, is_whole ? 0 : 1);
+    EXPECT_TRUE(is_empty(folder.path()));
+  }
 }
 
 TEST(Message, KeepsEveryScriptAndCannotDriveATerminal) {
