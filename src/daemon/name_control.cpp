@@ -77,19 +77,22 @@ void answer_own_names(ControlServer& control, NameStore& store) {
   });
 }
 
+std::optional<Failure> objection_to(const std::string& label, const Origin& origin,
+                                    const ListFollower& lists) {
+  if (!lists.is_stale(label)) return std::nullopt;
+  if (origin.is_asleep()) return Failure{Fault::kAsleep};
+  if (const auto last = lists.failure(label); !last || !last->is_cut_off)
+    return Failure{Fault::kStaleList};
+  return Failure{.fault = Fault::kTimeout,
+                 .detail = "The client cannot reach the network to check this name's list."};
+}
+
 KnownNames::Wait wait_for_list(Origin& origin, ListFollower& lists, const NameParts& name) {
-  if (!lists.is_unchecked(name.back())) return nullptr;
+  if (!lists.is_stale(name.back())) return nullptr;
   return [&, label = name.back()](const KnownNames::Settled& settled) {
-    if (origin.is_asleep()) {
-      return origin.loop().defer([settled] { settled(Failure{Fault::kAsleep}); });
-    }
-    lists.after_next_try(label, [&, label, settled] {
-      if (!lists.is_unchecked(label)) return settled(std::nullopt);
-      if (origin.is_asleep()) return settled(Failure{Fault::kAsleep});
-      settled(Failure{.fault = Fault::kTimeout,
-                      .detail = "The client has not reached the network since it started, so it "
-                                "could not check this name's list."});
-    });
+    const Task answer = [&, label, settled] { settled(objection_to(label, origin, lists)); };
+    const bool may_end = !origin.is_asleep() && lists.is_unchecked(label);
+    may_end ? lists.after_next_try(label, answer) : origin.loop().defer(answer);
   };
 }
 

@@ -33,9 +33,7 @@ ListFollower::ListFollower(Scheduler& scheduler, Random& random, NameStore& stor
       download_(std::move(download)),
       gap_(gap) {
   for (const auto& [label, entry] : store_.entries()) {
-    if (entry.kind != Kind::kList) continue;
-    unchecked_.try_emplace(label);
-    start(label, entry.service, Reason::kUpdate);
+    if (entry.kind == Kind::kList) start(label, entry.service, Reason::kUpdate);
   }
 }
 
@@ -77,6 +75,13 @@ void ListFollower::refresh(const Task& done) {
   if (*left == 0) scheduler_.defer(done);
 }
 
+bool ListFollower::is_stale(const std::string& label) const {
+  const auto entry = store_.entries().find(label);
+  if (entry == store_.entries().end() || entry->second.kind != Kind::kList) return false;
+  const auto last = schedules_.contains(label) ? schedules_.at(label).last_success : std::nullopt;
+  return !last || scheduler_.now() >= *last + kLongestTrust;
+}
+
 void ListFollower::after_next_try(const std::string& label, Task done) {
   unchecked_.at(label).push_back(std::move(done));
 }
@@ -92,6 +97,12 @@ void ListFollower::restart_checks() {
       if (!fetch->must_restart || ++fetch->restarts > kMostRestarts) continue;
       fetch->must_restart = false;
       download(fetch);
+    }
+    for (const auto& [label, schedule] : schedules_) {
+      if (schedule.failure && schedule.failure->is_cut_off && is_stale(label) &&
+          !is_unchecked(label)) {
+        start(label, store_.entries().at(label).service, Reason::kUpdate);
+      }
     }
   });
 }
@@ -111,6 +122,7 @@ std::optional<ListFailure> ListFollower::failure(const std::string& label) const
 ListFollower::Fetch& ListFollower::start(const std::string& label, const ServiceKey& publisher,
                                          Reason reason) {
   const auto fetch = fetches_.insert(fetches_.end(), {label, publisher, reason});
+  if (is_stale(label) && is_followed(*fetch)) unchecked_.try_emplace(label);
   download(fetch);
   return *fetch;
 }
@@ -134,7 +146,8 @@ void ListFollower::finish(const Fetch& fetch, const std::variant<Bytes, ListFail
                                          : std::get<ListFailure>(result);
   if (is_followed(fetch)) {
     schedule_next(fetch, failure);
-    end_waits(fetch.label, !failure || failure->is_retired || !failure->is_cut_off);
+    end_waits(fetch.label,
+              !is_stale(fetch.label) || schedules_.at(fetch.label).has_reached_network);
   }
   if (!failure) return;
   for (const Done& done : fetch.waiting) done(failure);
@@ -177,7 +190,9 @@ void ListFollower::schedule_next(const Fetch& last, const std::optional<ListFail
   if (failure && (!before || before->message != failure->message)) {
     log::warning("the list '{}' was not updated: {}", last.label, failure->message);
   }
-  const bool is_untried = failure && failure->is_cut_off && is_unchecked(last.label);
+  if (!failure) schedule.last_success = scheduler_.now();
+  schedule.has_reached_network |= !failure || !failure->is_cut_off;
+  const bool is_untried = !schedule.has_reached_network;
   schedule.failures = failure && !is_untried ? schedule.failures + 1 : 0;
   const Duration mean = is_untried ? kGapWhileCutOff
                         : failure  ? doubled(gap_ / kRetrySooner, schedule.failures - 1, gap_)

@@ -28,7 +28,10 @@ class ListFollower {
   using Download = std::function<std::shared_ptr<void>(const ServiceKey&, Downloaded)>;
   using Done = std::function<void(const std::optional<ListFailure>&)>;
 
-  // `gap` is the mean time between two fetches of a list.
+  // For how long a fetch vouches for a list. The next comes in time for several tries.
+  static constexpr Duration kLongestTrust = 2h;
+
+  // `gap` is the mean time between two fetches of a list, and an hour at most.
   ListFollower(Scheduler& scheduler, Random& random, NameStore& store, Download download,
                Duration gap);
 
@@ -38,14 +41,17 @@ class ListFollower {
   void unfollow(const std::string& label, const DiskDone& done);
   // Fetches every list now.
   void refresh(const Task& done);
-  // Whether that list is as it was stored, and its publisher has not been tried since the start.
+  // Whether no fetch has vouched for that list since the start, or lately. Its names must not be
+  // used then: whoever has seized a withdrawn address can also keep the publisher down.
+  bool is_stale(const std::string& label) const;
+  // Whether it is stale, and a try that may end that is under way or about to be.
   bool is_unchecked(const std::string& label) const { return unchecked_.contains(label); }
   // For such a list. `done` is called when the next try ends, or the list is dropped.
   void after_next_try(const std::string& label, Task done);
   // Calls every such `done` now.
   void end_all_waits();
   // The client was away, so tries of such lists that are under way prove nothing. They begin again
-  // a few times, and then go on, lest none ever ends.
+  // a few times, and then go on, lest none ever ends. A list that went stale meanwhile is fetched.
   void restart_checks();
 
   // Of that list's last fetch.
@@ -71,6 +77,9 @@ class ListFollower {
     Timer next;
     std::int64_t failures = 0;
     std::optional<ListFailure> failure;
+    std::optional<Time> last_success;
+    // Some try since the start has.
+    bool has_reached_network = false;
   };
 
   Fetch& start(const std::string& label, const ServiceKey& publisher, Reason reason);

@@ -67,6 +67,10 @@ constexpr std::array<FaultInfo, static_cast<std::size_t>(Fault::kMaxValue) + 1> 
      "Check it against 'lanternhouse name list'. A window of 'lanternhouse browse' knows only the "
      "name that it was opened with, and the rest of that list. An address has 56 letters and "
      "digits before .lantern."},
+    {"stale_list", 0x04, 0x04, 502, "This name could not be confirmed",
+     "The list that this name is on could not be fetched, so its address may have been withdrawn.",
+     "Try again later, or after 'lanternhouse name refresh'. 'lanternhouse name list' shows the "
+     "last address: before you use it, confirm it with the people who run the service."},
 }};
 
 }  // namespace

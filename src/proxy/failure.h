@@ -28,7 +28,8 @@ enum class Fault : std::uint8_t {
   kAsleep,
   kRetired,
   kUnknownName,
-  kMaxValue = kUnknownName,
+  kStaleList,
+  kMaxValue = kStaleList,
 };
 
 // How one fault is told through SOCKS, HTTP and JSON. docs/errors.md lists the same table.

@@ -12,7 +12,7 @@ struct KnownNames {
   using Wait = std::function<void(Settled)>;
 
   // Empty unless `host` is a name that must not be resolved yet. A stored list may be months old,
-  // and lead to an address that was seized, so its names wait for the fetch at the client's start.
+  // and lead to an address that was seized, so its names wait for a fetch, and fail with it.
   Wait wait_for(std::string_view host) const {
     const auto name = wait ? parse_name(host) : std::nullopt;
     return name ? wait(*name) : nullptr;

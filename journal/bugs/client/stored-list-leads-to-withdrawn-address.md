@@ -10,7 +10,7 @@
 
 **Cost.** A name's first visit waits for the list. A publisher that delays its answer can time such a visit, as it could already by giving each fetch another list.
 
-**Left.** If the publisher fails, the stored list is used: see [the limits](limits-of-keys-and-names.md).
+**Left.** If the publisher failed, [the stored list was still used](stale-list-leads-to-withdrawn-address.md).
 
 **Test.** `test_a_client_that_starts_does_not_go_to_an_address_withdrawn_meanwhile`, `ListFollower.AStoredListStaysUncheckedUntilATryHasLeftTheClient`.
 

@@ -222,12 +222,13 @@ def test_a_first_fetch_that_a_sleep_interrupts_begins_again(lab, network, sites)
 
 def test_check_does_not_blame_the_daemon_for_a_list_that_hangs(lab, network, sites):
     host = lab.host(network, {80: lab.site({})})
-    listed = SimpleNamespace(**vars(sites) | {"old": host.address})
-    with ThreadPoolExecutor(1) as pool, during_first_fetch(lab, network, listed) as client:
-        check = pool.submit(client.ask, "check", "tips.paper.lantern")
-        # A quick visit after the fetch's 60 s would race with the command's own 60 s.
-        wait([check], timeout=50)
-        host.pause()
+    listed = SimpleNamespace(**vars(sites) | {"new": host.address})
+    with ThreadPoolExecutor(1) as pool:
+        with during_first_fetch(lab, network, listed) as client:
+            check = pool.submit(client.ask, "check", "tips.paper.lantern")
+            # With the visit to a frozen host, that is over the 60 s which a visit alone may take.
+            wait([check], timeout=55)
+            host.pause()
         answer = check.result()
         host.resume()
     assert answer.get("failed_step") in ("introduce", "rendezvous"), answer
@@ -287,7 +288,6 @@ socket.gethostbyname("wiki.lantern")
         assert "was not updated" not in client.log.read_text()
 
 
-@known_issue
 def test_a_client_that_cannot_fetch_a_list_does_not_go_to_a_withdrawn_address(lab, network, sites):
     client = lab.client(network)
     sites.served[LIST] = signed(lab, sites, tips=sites.old)
@@ -296,9 +296,17 @@ def test_a_client_that_cannot_fetch_a_list_does_not_go_to_a_withdrawn_address(la
     sites.served[LIST] = signed(lab, sites, tips=sites.new)[:-1]
     client.start()
     client.wait_until_ready()
-    page = client.get("tips.paper.lantern")
-    with promised():
-        assert page != b"old"
+    page = client.curl("http://tips.paper.lantern/", http=True).stdout
+    assert page != b"old"
+    assert b"stale_list" in page and client.curl("http://tips.paper.lantern/").returncode != 0
+    state = ["--state", client.state]
+    assert "stale_list" in run("connect", *state, "tips.paper.lantern:80", status=1).stderr
+    lookup = run("run", *state, "getent", "ahostsv4", "tips.paper.lantern", status=2)
+    assert "stale_list" in lookup.stderr
+
+    sites.served[LIST] = signed(lab, sites, tips=sites.new)
+    assert "error" not in name(client, "refresh")
+    assert client.get("tips.paper.lantern") == b"new"
 
 
 def test_a_changed_name_takes_no_client_key_with_it(lab, network):

@@ -91,6 +91,46 @@ TEST(ListFollower, AStoredListStaysUncheckedUntilATryHasLeftTheClient) {
   EXPECT_EQ(reader.fetches.size(), tries);
 }
 
+TEST(ListFollower, AListIsStaleUnlessAFetchHasVouchedForItLately) {
+  Reader reader;
+  ASSERT_EQ(reader.follow(), "ok");
+  for (int minute = 0; minute < 24 * 60; ++minute) {
+    reader.scheduler.advance(1min);
+    ASSERT_FALSE(reader.lists->is_stale("paper"));
+  }
+  reader.lists->refresh([] {});
+  reader.answer = ListFailure{"offline"};
+  reader.scheduler.advance(119min);
+  EXPECT_FALSE(reader.lists->is_stale("paper"));
+  reader.scheduler.advance(2min);
+  EXPECT_TRUE(reader.lists->is_stale("paper"));
+
+  reader.publish(3, 11);
+  reader.scheduler.advance(91min);
+  EXPECT_FALSE(reader.lists->is_stale("paper"));
+  reader.answer = ListFailure{"offline"};
+  reader.start();
+  reader.scheduler.advance(1min);
+  EXPECT_TRUE(reader.lists->is_stale("paper"));
+  EXPECT_FALSE(reader.lists->is_stale("wiki"));
+}
+
+TEST(ListFollower, AListThatWentStaleWhileTheClientWasAwayIsFetchedAsItReturns) {
+  Reader reader;
+  ASSERT_EQ(reader.follow(), "ok");
+  reader.answer = ListFailure{.error = "asleep", .is_cut_off = true};
+  reader.scheduler.advance(24h);
+  EXPECT_LT(reader.fetches.size(), 40);
+  reader.publish(3, 11);
+  reader.lists->restart_checks();
+  reader.scheduler.advance(1ms);
+  std::optional<ServiceKey> seen;
+  reader.lists->after_next_try("paper", [&] { seen = reader.tips(); });
+  reader.scheduler.advance(1s);
+  EXPECT_EQ(seen, service(3));
+  EXPECT_FALSE(reader.lists->is_stale("paper"));
+}
+
 TEST(ListFollower, ChangesOfNetworkKeepNoNameWaiting) {
   Reader reader;
   ASSERT_EQ(reader.follow(), "ok");
