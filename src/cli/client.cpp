@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/log.h"
+#include "base/troubles.h"
 #include "cli/commands.h"
 #include "client/list_download.h"
 #include "daemon/daemon.h"
@@ -125,6 +126,7 @@ int run_client(const Arguments& arguments) {
   });
   return daemon.run([&] {
     Json status = client.status();
+    add_trouble(status, client.address_numbers().check());
     status["fingerprint"] = options.origin.network.fingerprint();
     for (const auto& [name, path, dialect] : unix_proxies) status[name] = "unix:" + path.string();
     return status;

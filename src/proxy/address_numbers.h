@@ -21,6 +21,8 @@ class AddressNumbers {
   // Runs `task` when that wait is over, if the result is still held. It needs no clock, which
   // stands still in a sleeping client.
   [[nodiscard]] std::shared_ptr<void> await(Task task);
+  // The trouble, if the last write failed. It then tries another, to learn when that is over.
+  std::optional<std::string> check();
 
  private:
   struct Range {
@@ -35,8 +37,10 @@ class AddressNumbers {
   // What the file counts as given, and has not been. Nothing before the first write.
   std::optional<Range> spare_;
   bool writing_ = false;
-  bool warned_ = false;
+  // Of the last write.
   std::optional<std::string> failure_;
+  // To the caller that waited for it.
+  bool owes_failure_ = false;
   std::vector<std::weak_ptr<Task>> waiting_;
   Lifetime lifetime_;
 };

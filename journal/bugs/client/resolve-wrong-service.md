@@ -17,7 +17,7 @@ collides in 22 bits. `run` does not write the file itself, since it is often roo
 client's. Reserving at every start would let a client that restarts every two seconds use up the range in hours,
 so nothing is reserved until a name is asked for.
 
-**Cost.** One name in 256, and the first after a start, waits for a write to disk. A client that cannot write resolves
+**Cost.** One name in 256, and the first after a start, waits for a write to disk. A client whose disk is read-only resolves
 no new name. Inside `run`, a new name may wait for a running client. The range still comes round after four
 million numbers, and two clients collide by chance, about once in four million pairs of addresses.
 

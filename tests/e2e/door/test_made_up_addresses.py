@@ -1,10 +1,14 @@
 """An address from RESOLVE, or from `run`, leads to the service that it was given for or nowhere."""
 
+import ipaddress
+import itertools
+import resource
 import socket
 
 import pytest
-from harness import PATIENCE, SocksError, read_all, read_exactly
+from harness import PATIENCE, SocksError, eventually, read_all, read_exactly, run
 from harness.enclosed import Talk, inside, python
+from harness.scenarios import needs_namespaces
 
 
 @pytest.fixture(scope="module")
@@ -64,3 +68,29 @@ def test_a_number_that_cannot_be_stored_is_not_given(lab, network, services):
         resolve(client, services[0])
     (client.state / "address-numbers").rmdir()
     assert read_all(client.connect(resolve(client, services[0]))) == b"a"
+
+
+def test_a_client_that_cannot_store_a_number_is_unhealthy_until_it_can(lab, network, services):
+    client = lab.client(network)
+    (client.state / "address-numbers").mkdir()
+    with pytest.raises(SocksError):
+        resolve(client, services[0])
+    assert "no new name resolves" in client.status()["trouble"]
+    (client.state / "address-numbers").rmdir()
+    eventually(lambda: client.status()["healthy"])
+
+
+@needs_namespaces
+def test_a_full_disk_stops_no_lookup_and_repeats_no_address(lab, network, services):
+    client = lab.client(network)
+    given = []
+    for is_full in (False, True, True, False):
+        if is_full:
+            resource.prlimit(client.pid, resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
+        found = run("run", "--state", client.state, "getent", "ahostsv4", services[0], cwd="/")
+        given.append(int(ipaddress.ip_address(found.stdout.split()[0])))
+        client.kill()
+        client.start()
+        client.wait_until_ready()
+    # Each start goes on from the last one's 260 numbers, and skips up to 1,023.
+    assert all(258 <= (b - a) % (2**22 - 2) < 1300 for a, b in itertools.pairwise(given))

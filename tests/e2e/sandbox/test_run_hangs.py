@@ -1,7 +1,6 @@
 """`run` ends, or gives an error, where it could wait for ever."""
 
 import os
-import resource
 import subprocess
 from contextlib import suppress
 
@@ -18,10 +17,10 @@ from harness.delivery import (
 )
 
 
-def test_a_lookup_ends_in_half_a_minute_while_the_clients_disk_is_full(lab, network):
+def test_a_lookup_ends_in_half_a_minute_if_the_client_cannot_store_its_count(lab, network):
     address = lab.host(network, {80: lab.site({"/": b"hello"})}).address
     client = lab.client(network)
-    resource.prlimit(client.pid, resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
+    (client.state / "address-numbers").mkdir()
     assert client.get(address) == b"hello"
     words = ["timeout", 31, "curl", "-sS", f"http://{address}/"]
     result = run("run", "--state", client.state, "--", *words, status=None, cwd="/")
