@@ -20,6 +20,7 @@ constexpr std::size_t kMostAtOnce = std::size_t{64} << 10;
 constexpr long kMostUnreadBodies = 4096;
 constexpr unsigned kSwitchingProtocols = 101;
 constexpr unsigned kFirstNonSuccess = 300;
+constexpr unsigned kFirstError = 400;
 
 // Such as "100 Continue": the real response is still to come.
 bool interim(const HttpMessage& response) {
@@ -57,8 +58,7 @@ HttpExchange::~HttpExchange() {
 void HttpExchange::leave_application() {
   if (request_is_cut_ || request_.stage() == Stage::kMalformed) return;
   if (output_ == Output::kKept) return release(reuse_.keep);
-  const bool is_refused = output_ != Output::kOpen && response_.stage() == Stage::kComplete &&
-                          response_.status() >= kFirstNonSuccess;
+  const bool is_refused = is_answered_with(kFirstNonSuccess);
   const bool has_left = request_.stage() == Stage::kComplete && to_service_.empty();
   if (has_body_ && !has_left && !if_unanswered_.empty() && response_.stage() != Stage::kMalformed)
     if_unanswered_ = copy_of(bytes_of(incomplete_response(request_.method())));
@@ -67,6 +67,11 @@ void HttpExchange::leave_application() {
   if (!is_told && !(is_refused && request_.stage() == Stage::kBody)) return;
   application_->finish();
   if (reuse_.dismiss) release(reuse_.dismiss);
+}
+
+bool HttpExchange::is_answered_with(unsigned least_status) const {
+  return output_ != Output::kOpen && response_.stage() == Stage::kComplete &&
+         response_.status() >= least_status;
 }
 
 // An application that has sent its next request too soon sends it again when it sees the close.
@@ -82,6 +87,9 @@ Transfer HttpExchange::read(MutableBytes into) {
   if (request_.stage() == Stage::kMalformed || response_.stage() == Stage::kMalformed) {
     return {Transfer::kFailed};
   }
+  // RFC 9112, 9.5. A browser shows the error only once it has sent all, so the rest is dropped
+  // here.
+  if (request_.stage() == Stage::kBody && is_answered_with(kFirstError)) return {Transfer::kFailed};
   if (to_service_.size() > request_.unjudged()) return pass_on(into);
   if (output_ == Output::kKept) return {Transfer::kEnded};
   const Transfer got = application_->read(into);

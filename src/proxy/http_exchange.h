@@ -52,6 +52,8 @@ class HttpExchange final : public Pipe {
   void take_request(ByteSpan bytes);
   void translate(ByteSpan rest);
   HttpMessage::Next after_response() const;
+  // The whole response has been written.
+  bool is_answered_with(unsigned least_status) const;
   void leave_application();
   void end_response();
   void dismiss_if_over();

@@ -9,7 +9,7 @@ import time
 
 import pytest
 from drop.test_tips import post_head
-from harness import eventually, read_all
+from harness import eventually, known_issue, promised, read_all
 from harness.chromium import Chromium
 from harness.drops import start
 
@@ -50,8 +50,8 @@ def names_in(inbox):
     return sorted(name[9:] for name in names)
 
 
-def open_form(lab, client, address):
-    browser = Chromium(lab, f"--proxy-server=127.0.0.1:{client.http_port}", scripts=True)
+def open_form(lab, client, address, scripts=True):
+    browser = Chromium(lab, f"--proxy-server=127.0.0.1:{client.http_port}", scripts=scripts)
     browser.open(f"http://{address}/")
     browser.await_focus("message")
     return browser
@@ -186,3 +186,29 @@ def test_the_page_says_that_a_file_has_changed_or_that_the_drop_is_full(
     eventually(lambda: len(os.listdir(inbox)) == 128, "the other uploads to begin")
     browser.click("button")
     eventually(lambda: "Too many visitors" in browser.text())
+
+
+@needs_chromium
+def test_with_scripts_off_a_file_over_the_limit_is_refused_before_it_is_sent(
+    lab, network, client, inbox
+):
+    """All of it would take over half an hour."""
+    words = ["receive", inbox, "--max-size=1MB", "--bandwidth=100kB/s"]
+    _, address = start(lab, network, inbox, *words)
+    film = lab.folder("source") / "film"
+    film.touch()
+    os.truncate(film, 200_000_000)
+    browser = open_form(lab, client, address, scripts=False)
+    browser.choose_files("input", [film])
+    browser.evaluate("document.forms[0].submit()")
+    eventually(lambda: "That is too large" in browser.text(), "the refusal")
+
+
+@known_issue
+def test_with_scripts_off_a_file_is_not_kept_if_its_page_was_closed(client, inbox, address):
+    body = body_of("", wrong="x" * 999)
+    with client.connect(address) as stream:
+        stream.sendall(post_head(new_form(client, address), len(body)) + body)
+    time.sleep(3)
+    with promised():
+        assert not os.listdir(inbox)

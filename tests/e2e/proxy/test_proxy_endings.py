@@ -79,3 +79,25 @@ def test_an_answer_reaches_a_program_that_first_sends_all(lab, network, client, 
     stream = request(lab, client, "POST", f"http://{address}/", 30_000_000)
     stream.sendall(bytes(30_000_000))
     assert read_all(stream).startswith(b"HTTP/1.1 %d " % status)
+
+
+@pytest.mark.parametrize("status", [202, 303, 413, 507])
+def test_only_an_error_keeps_the_rest_of_an_upload_off_the_network(lab, network, client, status):
+    size, counts = 100_000_000, queue.Queue()
+
+    def serve(stream):
+        read_head(stream)
+        stream.sendall(answer(status))
+        count = 0
+        with suppress(ConnectionError):
+            while count < size and (block := stream.recv(1 << 20)):
+                count += len(block)
+        counts.put(count)
+
+    address = lab.host(network, {80: lab.backend(serve)}).address
+    stream = request(lab, client, "POST", f"http://{address}/", size)
+    for _ in range(100):
+        stream.sendall(bytes(size // 100))
+    assert read_all(stream).startswith(b"HTTP/1.1 %d " % status)
+    count = counts.get(timeout=PATIENCE)
+    assert count == size if status < 400 else count < size / 4

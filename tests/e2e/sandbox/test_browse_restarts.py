@@ -4,6 +4,7 @@ import queue
 import shutil
 import ssl
 import subprocess
+from contextlib import suppress
 
 import pytest
 from harness import BINARY, PATIENCE
@@ -93,3 +94,30 @@ def test_a_form_over_https_is_not_sent_again(lab, network):
     tls.load_cert_chain(pem)
     shop, flags = Shop(lab, SMALL, tls), "--ignore-certificate-errors"
     assert pay_through_a_restart(lab, network, shop, "chromium", "kill", flags)[0] == "failed"
+
+
+@pytest.mark.parametrize("name", BROWSERS)
+def test_a_refusal_of_an_upload_is_shown_and_stops_it(lab, network, client, name):
+    if not shutil.which(name):
+        pytest.skip(f"{name} is not installed")
+    counts, outcomes = queue.Queue(), queue.Queue()
+
+    def serve(stream):
+        head, count = stream.recv(4096), 0
+        if b"/outcome/" in head:
+            outcomes.put(head.split()[1])
+        if b"POST /pay" not in head:
+            page = (PAGE % LARGE).replace('"paid"', "it.status")
+            return stream.sendall((ANSWER % (len(page), page)).encode())
+        stream.sendall(b"HTTP/1.1 413 Too large\r\nContent-Length: 0\r\n\r\n")
+        with suppress(ConnectionError):
+            while block := stream.recv(1 << 20):
+                count += len(block)
+        counts.put(count)
+
+    address = lab.host(network, {80: lab.backend(serve)}).address
+    browser = wrapper(lab, name, f'exec {name} --headless "$@"')
+    words = [BINARY, "browse", "--state", client.state, "--browser", browser, address]
+    lab.callback(lab.enter_context(subprocess.Popen(words)).terminate)
+    assert outcomes.get(timeout=3 * PATIENCE) == b"/outcome/413"
+    assert counts.get(timeout=PATIENCE) < LARGE / 4 and counts.empty()
