@@ -11,7 +11,7 @@
 | Drafts of keys that a killed 0.3.0 left are not removed | Their names end in any six letters, as does `tips.key.backup`. To remove one could lose an address |
 | A killed `service sign` leaves part of the keys in `--out`, where files cannot be unnamed | The bytes must have some name while they are written, and that is the one which the operator knows |
 | Plain `check` passes at a thief's host | That host has the owner's own keys. Only something of the owner's tells them apart, which is what `--keys` gives |
-| A lost state folder gives a new address, unless the service names one | Nothing is left to tell that start from a first one |
+| A lost state folder gives a new address, unless the service names one | Nothing is left to tell that start from a first one. [A record beside the folder was tried](../keys/lost-state-folder.md) |
 | `keys/names` is not encrypted | A client must read it unattended, so any key would lie beside it. To seal each address under its name would stop `name list`, and a name can be guessed |
 | A stream to a seized host goes on [while the directories are silent](silence-confirmed-keys.md), and a new visitor reaches it [while the owner is down](../directory/superseded-keys-come-back.md) | Those accounts have the arguments |
 

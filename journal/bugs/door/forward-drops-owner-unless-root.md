@@ -57,6 +57,9 @@ So this design can make the loss rarer, but ends it only by risking the owner's 
 As an ordinary user on 7.3, with backlogs of 0 and 16, the caller's socket was a stub with no user after 0.3 s in all 42 trials: `IP_TTL` 1, `SO_DONTROUTE`, the least `SO_SNDBUF`, `TCP_CORK`, `TCP_FASTOPEN`,
 and the least buffers with a high `SO_RCVLOWAT`, or with `TCP_SAVE_SYN` and `TCP_DEFER_ACCEPT`. The kernel refuses this user a filter on purpose, so no other way to load one was sought.
 
+**Once more,** with the options that were left: `TCP_DELACK_MAX_US` and `TCP_RTO_MIN_US` at their largest with `TCP_QUICKACK` off, `TCP_RTO_MAX_MS`, `TCP_NOTSENT_LOWAT`, `TCP_USER_TIMEOUT`, `TCP_LINGER2`, `TCP_THIN_LINEAR_TIMEOUTS`, `SO_TXTIME` and `IP_MTU_DISCOVER`.
+As an ordinary user on 7.3, the caller had no user after 0.3 s in all 45 trials. That kernel has no MPTCP, so such a listener was not tried.
+
 **Done.** A forward says as it starts if this system cannot name a closed caller.
 
 **Test.** `test_local_users.py::test_a_forward_says_at_its_start_if_it_cannot_name_a_closed_caller`, and `test_local_users.py::test_a_forward_knows_who_closed_where_the_kernel_does_not_say`, an expected failure.
