@@ -19,4 +19,4 @@
 A withdrawal can still go unseen for 2 hours, where it can for 90 minutes with the publisher up.
 
 **Test.** `test_names.py::test_a_client_that_cannot_fetch_a_list_does_not_go_to_a_withdrawn_address`, which failed without the fix, `ListFollower.AListIsStaleUnlessAFetchHasVouchedForItLately` and `ListFollower.AListThatWentStaleWhileTheClientWasAwayIsFetchedAsItReturns`.
-`test_check_does_not_blame_the_daemon_for_a_list_that_hangs` relied on the stored list after a failed fetch. Its list now arrives after 55 s.
+`test_check_does_not_blame_the_daemon_for_a_list_that_hangs` relied on the stored list after a failed fetch. Its list now arrives after 61 s.

@@ -226,8 +226,10 @@ def test_check_does_not_blame_the_daemon_for_a_list_that_hangs(lab, network, sit
     with ThreadPoolExecutor(1) as pool:
         with during_first_fetch(lab, network, listed) as client:
             check = pool.submit(client.ask, "check", "tips.paper.lantern")
-            # With the visit to a frozen host, that is over the 60 s which a visit alone may take.
-            wait([check], timeout=55)
+            # The change begins the fetch again, so it outlasts the 60 s that a visit may take.
+            wait([check], timeout=30)
+            run("network", "changed", "--state", client.state)
+            wait([check], timeout=31)
             host.pause()
         answer = check.result()
         host.resume()
@@ -303,6 +305,8 @@ def test_a_client_that_cannot_fetch_a_list_does_not_go_to_a_withdrawn_address(la
     assert "stale_list" in run("connect", *state, "tips.paper.lantern:80", status=1).stderr
     lookup = run("run", *state, "getent", "ahostsv4", "tips.paper.lantern", status=2)
     assert "stale_list" in lookup.stderr
+    window = run(*browse_words(lab), *state, "tips.paper.lantern", status=1)
+    assert "may have been withdrawn" in window.stderr
 
     sites.served[LIST] = signed(lab, sites, tips=sites.new)
     assert "error" not in name(client, "refresh")
