@@ -126,10 +126,8 @@ void Forwarder::finish(std::uint8_t tag, std::optional<Bytes> reply) {
   // A visit goes on with a descriptor or a failure. Anything else is of use only in a quorum.
   Time due = Time::min();
   for (const auto& [other, attempt] : attempts_) due = std::max(due, attempt.due);
-  if (replied && !is_long && due > loop_.now()) {
-    if (!hold_.running()) hold_.start_at(due, [this] { send_answers(); });
-    return;
-  }
+  if (replied && !is_long && due > loop_.now())
+    return hold_.start_at(due, [this] { send_answers(); });
   send_answers();
   if (!joins) return;
   if (hop_->in_message()) return on_closed();
