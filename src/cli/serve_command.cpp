@@ -223,7 +223,7 @@ int serve(const Arguments& arguments) try {
     command == "wake" ? node.wake() : node.network_changed();
   };
   daemon.role_health = [&] { return host.health(); };
-  daemon.troubles = [&] { return troubles_of(host.health(), control); };
+  daemon.troubles = [&] { return troubles_of(host.troubles(), control); };
   daemon.open_question = [&] { return host.open_question(); };
   daemon.reload = [&](const DiskDone& done) {
     const Arguments now = arguments.reread(Reloadable::options());

@@ -117,6 +117,8 @@ class Host {
   Json status() const;
   // The same with only Service::health for each, which is several times quicker.
   Json health() const;
+  // The same without the services that are well, for the log's frequent looks.
+  Json troubles() const;
   Origin& origin() { return origin_; }
   // How many introductions it takes at once for the services of that colour.
   std::size_t most_joining(Colour colour) const {
@@ -167,7 +169,8 @@ class Host {
   std::shared_ptr<AclStore> store_for(const ServiceConfig& config);
   void apply(Entry& entry, const Identity& identity);
   Entry& entry(const std::string& name);
-  Json report(Json (Service::*of_each)()) const;
+  enum class Listed : std::uint8_t { kAll, kTroubled };
+  Json report(Json (Service::*of_each)(), Listed listed = Listed::kAll) const;
   void note_old_key(const ServiceConfig& config);
   bool has_lost_guards() const;
   void take_pulse();

@@ -52,7 +52,9 @@ Json Host::status() const { return report(&Service::status); }
 
 Json Host::health() const { return report(&Service::health); }
 
-Json Host::report(Json (Service::*of_each)()) const {
+Json Host::troubles() const { return report(&Service::health, Listed::kTroubled); }
+
+Json Host::report(Json (Service::*of_each)(), Listed listed) const {
   Json status = object_with_room(8);
   status["healthy"] = true;
   const auto of_roster = origin_.roster().trouble();
@@ -70,6 +72,10 @@ Json Host::report(Json (Service::*of_each)()) const {
   }
   Json services = Json::array();
   for (const auto& [name, entry] : services_) {
+    if (listed == Listed::kTroubled && !entry.open_question() &&
+        entry.service->complaints() == Service::Complaints{}) {
+      continue;
+    }
     Json own = std::invoke(of_each, entry.service);
     Json service = object_with_room(own.size() + 4);
     service["name"] = name;

@@ -157,7 +157,16 @@ class Service {
   std::optional<std::string> trouble() const;
   // Whether its signing keys are running out.
   std::optional<std::string> warning() const;
-  // The part of `status` that says whether it is well. Neither is const: they look at the backends.
+  // What its operator should hear of. None of the next three is const: they look at the backends.
+  struct Complaints {
+    std::vector<std::uint16_t> ports_down;
+    std::optional<std::string> unwell;
+    std::optional<std::string> warning;
+    std::optional<std::string> trouble;
+    bool operator==(const Complaints&) const = default;
+  };
+  Complaints complaints();
+  // The part of `status` that says whether it is well.
   Json health();
   Json status();
 

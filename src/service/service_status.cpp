@@ -81,43 +81,49 @@ void Service::ask_for_revocations(std::function<void(const RevocationReach&)> do
   });
 }
 
-Json Service::health() {
+Service::Complaints Service::complaints() {
+  Complaints all{.ports_down = sessions_.ports_down(), .warning = warning()};
+  if (!shut_) all.unwell = sessions_.ailment();
+  if (const auto* other = membership_.better_listed(); other && !shut_ && !all.unwell) {
+    all.unwell = fmt::format(
+        "instance {} lets in clients that this host does not, so it shares no visits; run 'service "
+        "allow' for each of them here too",
+        in_hex(other->entry.id));
+  }
+  if (const auto* other = membership_.otherwise_listed(); other && !shut_ && !all.warning) {
+    all.warning = fmt::format(
+        "instance {} lets in clients that this host would turn away; run 'service allow' for each "
+        "of them here too",
+        in_hex(other->entry.id));
+  }
   const auto why = trouble();
+  const Publisher::Status published = publisher_.status();
+  const bool waiting_its_turn = (is_replaced() || !membership_.self().priority.preferred) &&
+                                standing_by() && settled() && !cut_off_;
+  if (!waiting_its_turn && (why || !(published.trouble.empty() || published.under_way))) {
+    all.trouble = why.value_or(published.trouble);
+  } else if (reception_.overloaded()) {
+    all.trouble = "it is overloaded, and visitors are being told that it is busy";
+  }
+  return all;
+}
+
+Json Service::health() {
+  const Complaints wrong = complaints();
   Json health = object_with_room(4);
   health["address"] = address_;
   health["reachable"] = reachable();
   if (siblings_.superseded()) health["superseded"] = true;
   health["retired"] = retirement().has_value();
-  health["ports_down"] = sessions_.ports_down();
-  if (const auto ailment = sessions_.ailment(); ailment && !shut_) health["unwell"] = *ailment;
+  health["ports_down"] = wrong.ports_down;
+  if (wrong.unwell) health["unwell"] = *wrong.unwell;
   if (!sessions_.is_health_known()) health["checking"] = true;
-  if (const auto notice = warning()) health["warning"] = *notice;
-  if (const auto* other = membership_.better_listed();
-      other && !shut_ && !health.contains("unwell")) {
-    health["unwell"] = fmt::format(
-        "instance {} lets in clients that this host does not, so it shares no visits; run 'service "
-        "allow' for each of them here too",
-        in_hex(other->entry.id));
-  }
-  if (const auto* other = membership_.otherwise_listed();
-      other && !shut_ && !health.contains("warning")) {
-    health["warning"] = fmt::format(
-        "instance {} lets in clients that this host would turn away; run 'service allow' for each "
-        "of them here too",
-        in_hex(other->entry.id));
-  }
-  const Publisher::Status published = publisher_.status();
-  if (published.toll > 0) {
+  if (wrong.warning) health["warning"] = *wrong.warning;
+  if (const Publisher::Status published = publisher_.status(); published.toll > 0) {
     health["toll"] = published.toll;
     health["toll_seconds"] = published.toll_time.count();
   }
-  const bool waiting_its_turn = (is_replaced() || !membership_.self().priority.preferred) &&
-                                standing_by() && settled() && !cut_off_;
-  if (!waiting_its_turn && (why || !(published.trouble.empty() || published.under_way))) {
-    health["trouble"] = why.value_or(published.trouble);
-  } else if (reception_.overloaded()) {
-    health["trouble"] = "it is overloaded, and visitors are being told that it is busy";
-  }
+  if (wrong.trouble) health["trouble"] = *wrong.trouble;
   return health;
 }
 

@@ -5,6 +5,7 @@
 
 #include "answerer.h"
 #include "base/owned.h"
+#include "base/troubles.h"
 #include "daemon/daemon.h"
 #include "daemon/serve_control.h"
 #include "hosts_paths.h"
@@ -108,6 +109,7 @@ int run_host(const Arguments& arguments) {
   Daemon daemon(arguments, "host");
   const Landlord landlord(daemon, arguments, network);
   daemon.role_health = [&] { return landlord.host().health(); };
+  daemon.troubles = [&] { return each_trouble(landlord.host().troubles()); };
   return daemon.run([&] { return landlord.host().status(); });
 }
 
