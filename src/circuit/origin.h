@@ -72,6 +72,7 @@ class Origin {
   void set_pins(const Pins& pins);
   // It comes inside the call that changes them.
   Callback<> on_pins_changed;
+  bool pins_third_hop() const { return options_.pin_third_hop; }
   // Whether it started with no stored guards, and so draws new ones.
   bool began_without_guards() const { return began_without_guards_; }
   // For lookups behind that colour's guard. It may be ahead of `roster`. Do not keep it.

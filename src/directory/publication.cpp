@@ -1,8 +1,5 @@
 #include "directory/publication.h"
 
-#include <fmt/core.h>
-
-#include <nlohmann/json.hpp>
 #include <utility>
 
 #include "directory/backoff.h"
@@ -17,32 +14,18 @@ constexpr Duration kLongestFirstTry = 5s;
 constexpr Duration kUsualPublish = 10s;
 // Answers that come far apart must be confirmed, which needs their stems again.
 constexpr Duration kStemsKept = 1min;
-// A toll that will be solved so soon is not worth asking about.
-constexpr Duration kShortToll = 5s;
 // Between tries at one seat, while the descriptor is not acknowledged and after it is.
 constexpr Duration kLongestPause = 8s;
 constexpr Duration kLongestLatePause = 60s;
+// For a hub to fail in silence, and for the pause before each seat is tried by itself.
+constexpr Duration kTimeToPassHub = 20s;
+// That of a period of four hours.
+constexpr Duration kUsualAuditGap = 15min;
 constexpr unsigned kTriesWhileUnsure = 4;
 // The roster's word that a seat is down counts as this many failures.
 constexpr unsigned kTriesInDownMark = 5;
 // No reply from a seat that is not needed counts as this many, since it may be overloaded.
 constexpr unsigned kTriesInSilence = 4;
-
-std::string_view describe(wire::Declined declined) {
-  switch (declined) {
-    case wire::Declined::kInvalid:
-      return "called it invalid";
-    case wire::Declined::kNotResponsible:
-      return "has another roster or time";
-    case wire::Declined::kFull:
-      return "is full";
-    case wire::Declined::kDiskFailed:
-      return "cannot write to its disk";
-    case wire::Declined::kBusy:
-      break;
-  }
-  return "is busy";
-}
 
 std::vector<NodeId> seats_down(const RosterRings& rings, const Seating& seating) {
   std::vector<NodeId> down;
@@ -53,16 +36,6 @@ std::vector<NodeId> seats_down(const RosterRings& rings, const Seating& seating)
 }
 
 }  // namespace
-
-Json Acknowledgement::json() const {
-  Json seats = Json::array();
-  for (const NodeId& id : acknowledged_by) seats.push_back(to_hex(id.bytes));
-  return {{"period", period},
-          {"arc", arc},
-          {"revision", revision},
-          {"digest", to_hex(digest.bytes)},
-          {"acknowledged_by", std::move(seats)}};
-}
 
 Publication::Publication(const PublicationContext& context, TollPayer& payer, Bytes descriptor,
                          const wire::SkippedCounts& skipped)
@@ -158,6 +131,7 @@ void Publication::step() {
     return on_progress();
   }
   if (!has_quorum()) leave_gate();
+  choose_hub();
   // No visitor depends on the seats of a period that has yet to begin.
   if (now >= audit_at_ && !has_begun() && context_.rings.view().has_started(Capability::kSteady))
     audit_at_ = Time::max();
@@ -197,14 +171,21 @@ void Publication::leave_gate() {
 void Publication::plan_audit() {
   if (std::ranges::any_of(holders_, [](const Holder& one) { return one.ticket != nullptr; }))
     return;
-  audit_at_ = context_.scheduler.now() + context_.random.between(audit_gap(), 2 * audit_gap());
+  audit_at_ = context_.scheduler.now() + wait_for_audit();
 }
 
 // No visitor depends on the requests that are left, or will until a later period.
 bool Publication::can_wait() const { return !has_begun() || has_quorum(); }
 
-bool Publication::has_begun() const {
-  return context_.rings.view().now() >= context_.rings.calendar().start(seating_.arc.ring.period);
+Duration Publication::until_begun() const {
+  return context_.rings.calendar().start(seating_.arc.ring.period) - context_.rings.view().now();
+}
+
+// One hub can hold up the whole first try. Every later request takes a stem of its own.
+void Publication::choose_hub() {
+  if (settled_ || !holders_.empty() || until_begun() < kTimeToPassHub) return;
+  for (auto& [seat, courier] : context_.through_hub(seating_))
+    holder(seat).courier = std::move(courier);
 }
 
 void Publication::follow_roster() {
@@ -351,6 +332,19 @@ Duration Publication::audit_gap() const {
   return std::max<Duration>(context_.rings.calendar().length(), 4min) / 16;
 }
 
+// Disks fail no more often where periods are short. And once a period has ended, a repair could
+// serve only its last minutes, so the wait then lasts until it has expired.
+Duration Publication::wait_for_audit() const {
+  const RosterView& view = context_.rings.view();
+  Duration gap = audit_gap();
+  if (!view.has_started(Capability::kFixes2)) return context_.random.between(gap, 2 * gap);
+  const Calendar calendar = context_.rings.calendar();
+  gap = std::max(gap, std::min<Duration>(calendar.length() / 4, kUsualAuditGap));
+  const Duration wait = context_.random.between(gap, 2 * gap);
+  const bool is_after_end = view.now() + wait >= calendar.end(seating_.arc.ring.period);
+  return is_after_end ? wait + calendar.allowance() : wait;
+}
+
 // Nothing tells a service when its directories lose their disks, or another host takes its place.
 void Publication::audit(Haste haste) {
   audit_at_ = Time::max();
@@ -359,68 +353,6 @@ void Publication::audit(Haste haste) {
   if (!short_of_seats())
     std::erase_if(idle, [this](const Holder* one) { return !seating_.has(one->id); });
   if (!idle.empty()) ask(*idle[context_.random.below(idle.size())], Request::kAudit, haste);
-}
-
-// The cheaper goes first of a quorum's toll and the fair one, which wins more seats.
-void Publication::pay_tolls() {
-  std::vector<puzzle::Effort> asked;
-  for (const Holder& one : holders_) {
-    if (one.toll > 0) asked.push_back(one.toll);
-  }
-  if (asked.empty()) return payer_.rest();
-  const puzzle::Effort paid = solved();
-  const auto for_quorum = toll_for_quorum();
-  const puzzle::Effort fair = fair_toll(std::move(asked));
-  const puzzle::Effort least = for_quorum.value_or(0);
-  accepted_toll_ = std::max({paid, fair, least});
-  if (accepted_toll_ == paid) return payer_.rest();
-  const puzzle::Effort cheaper = std::min(fair, least);
-  const Period period = seating_.arc.ring.period;
-  payer_.pay(toll_challenge(seating_.seed, key_),
-             {.optional = for_quorum && least <= paid,
-              .period_over = context_.rings.view().now() >= context_.rings.calendar().end(period),
-              .period = period,
-              .effort = cheaper > paid ? cheaper : accepted_toll_},
-             [this] { step_soon(); });
-}
-
-void Publication::watch_price() {
-  if (payer_.effort() == 0 && !price_.waiting()) return;
-  const auto price = toll_for_quorum();
-  if (!price) return price_.leave();
-  price_.update({seating_.arc.ring.period, seating_.arc.index}, *price, solved());
-}
-
-void Publication::scout() {
-  if (has_begun() && payer_.time_left() > kShortToll) ask_prices(0s);
-}
-
-void Publication::ask_prices(Duration spread) {
-  const Time now = context_.scheduler.now();
-  for (Holder& one : holders_) {
-    if (one.toll > 0 && seating_.has(one.id))
-      one.again_at = std::min(one.again_at, now + context_.random.between(0s, spread));
-  }
-  step_soon();
-}
-
-// A seat that has yet to answer is taken to ask nothing. Nothing if no toll would make a quorum.
-std::optional<puzzle::Effort> Publication::toll_for_quorum() const {
-  std::vector<puzzle::Effort> asked;
-  for (const Holder& one : holders_) {
-    const bool is_down = context_.rings.is_down(one.id);
-    if (!seating_.has(one.id) || (is_down && acknowledgement_)) continue;
-    const bool is_free =
-        one.holding ? counts(one) || !seating_.binding : one.tries == 0 && !is_down;
-    if (is_free || one.toll > 0) asked.push_back(one.toll);
-  }
-  return least_toll(std::move(asked), votes_needed());
-}
-
-std::optional<puzzle::Solution> Publication::solution() const {
-  const bool stands =
-      payer_.solution() && payer_.challenge() == toll_challenge(seating_.seed, key_);
-  return stands ? payer_.solution() : std::nullopt;
 }
 
 Bytes Publication::encode_for(Holder& holder, Request request) {
@@ -510,73 +442,9 @@ void Publication::take(Holder& holder, Time asked, const std::optional<Bytes>& b
   if (rival && !skipped_.lets_replace(precedence_, precedence_of(*rival))) on_outbid(*rival);
 }
 
-std::vector<NodeId> Publication::holders() const {
-  std::vector<NodeId> seats;
-  for (const Holder& one : holders_) {
-    if (counts(one) && !context_.rings.is_down(one.id)) seats.push_back(one.id);
-  }
-  return seats;
-}
-
-bool Publication::findable() const {
-  const RosterRings& rings = context_.rings;
-  const auto holds = [&](const Holder& one) { return one.holding && !rings.is_down(one.id); };
-  // A seat that has never taken it may be silent to this host alone. Were it dead, the authorities
-  // would mark it, if they are at work.
-  const auto may_answer = [&](const Holder& one) {
-    return one.tries == 0 || one.declined || one.unfair_toll > 0 ||
-           (!one.lease.granted() && rings.view().time_confirmed());
-  };
-  // Enough seats that answer without it, or with an older one, would end a visit's search.
-  const auto without = std::ranges::count_if(holders_, [&](const Holder& one) {
-    return seating_.has(one.id) && !one.holding && !rings.is_down(one.id) && may_answer(one);
-  });
-  return std::cmp_less(without, seating_.visit_quorum()) && std::ranges::any_of(holders_, holds);
-}
-
 bool Publication::is_landing() const {
   return !settled_ || (!acknowledgement_ && votes() >= seating_.write_quorum() &&
                        context_.scheduler.now() < started_ + kUsualPublish);
-}
-
-bool Publication::under_way() const {
-  const auto moved_on = std::ranges::count_if(holders_, [this](const Holder& one) {
-    return one.has_moved_on && seating_.has(one.id) && !context_.rings.is_down(one.id);
-  });
-  return is_landing() ||
-         (acknowledgement_ && !has_quorum() && votes() + moved_on >= seating_.quorum());
-}
-
-std::string Publication::trouble() const {
-  const std::size_t needed = votes_needed();
-  if (acknowledgement_ && votes() >= needed) return {};
-  if (under_way()) return "publishing is under way";
-  if (seating_.arc.ring.derived) {
-    return "the authorities have announced no ring for this period, so visits go by hints";
-  }
-  if (!seating_.binding) return "the roster has forked, so visits go by hints";
-  std::string why =
-      votes() >= needed
-          ? "the directories are slow to confirm that they hold the descriptor"
-          : fmt::format("{} of the {} directories needed are sure and hold the descriptor", votes(),
-                        needed);
-  const auto refusing = std::ranges::find_if(
-      holders_, [this](const Holder& one) { return one.declined && seating_.has(one.id); });
-  if (refusing != holders_.end()) why += fmt::format("; one {}", describe(*refusing->declined));
-  return why + toll_trouble();
-}
-
-std::string Publication::toll_trouble() const {
-  if (payer_.effort() > 0) {
-    return fmt::format("; some are filling up, and their toll of {} will take about {}",
-                       payer_.effort(), roughly(payer_.time_left()));
-  }
-  for (const Holder& one : holders_) {
-    const puzzle::Effort unpaid = one.toll > accepted_toll_ ? one.toll : one.unfair_toll;
-    if (unpaid > 0 && seating_.has(one.id))
-      return fmt::format("; one asks a toll of {}, which is not worth paying", unpaid);
-  }
-  return {};
 }
 
 }  // namespace lh

@@ -6,6 +6,7 @@
 #include "base/scheduler.h"
 #include "circuit/courier.h"
 #include "directory/descriptor.h"
+#include "directory/hub.h"
 #include "directory/lease.h"
 #include "directory/rings.h"
 #include "directory/toll.h"
@@ -46,6 +47,8 @@ struct PublicationContext {
   UpkeepGate& gate;
   TollWatch& prices;
   std::function<std::unique_ptr<Courier>()> courier;
+  // See Publisher::Options.
+  const std::function<CouriersBySeat(const Seating&)>& through_hub;
   // See PublisherPool.
   const std::function<const Roster*()>& settled;
   const std::function<bool()>& online;
@@ -102,7 +105,7 @@ class Publication {
  private:
   struct Holder {
     NodeId id;
-    // One each, so that no relay sees two of the directories. Held only while in use.
+    // No middle may see two of the directories. Held only while in use.
     std::unique_ptr<Courier> courier;
     std::unique_ptr<Turnstile::Turn> turn;
     std::unique_ptr<UpkeepGate::Ticket> ticket;
@@ -135,9 +138,11 @@ class Publication {
   void step_soon();
   void step();
   bool can_wait() const;
-  bool has_begun() const;
+  Duration until_begun() const;
+  bool has_begun() const { return until_begun() <= 0s; }
   bool is_landing() const;
   void follow_roster();
+  void choose_hub();
   void leave_gate();
   void plan_audit();
   Time offer_to_seats();
@@ -147,6 +152,7 @@ class Publication {
   void acknowledge();
   std::vector<Holder*> idle_holders(Haste haste);
   Duration audit_gap() const;
+  Duration wait_for_audit() const;
   void pay_tolls();
   void watch_price();
   void scout();

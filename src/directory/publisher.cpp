@@ -31,8 +31,9 @@ constexpr std::uint64_t kCountOffsets = 500'000;
 Publisher::Publisher(PublisherPool& pool, Options options)
     : pool_(pool),
       options_(std::move(options)),
-      context_{pool.scheduler(), pool.random(),    pool.rings(), pool.repairs(), pool.gate(),
-               pool.prices(),    options_.courier, pool.settled, options_.online},
+      context_{pool.scheduler(), pool.random(),  pool.rings(),     pool.repairs(),
+               pool.gate(),      pool.prices(),  options_.courier, options_.through_hub,
+               pool.settled,     options_.online},
       subscription_(pool.roster().subscribe([this] { review(); })),
       report_(pool.scheduler()) {}
 

@@ -17,6 +17,10 @@ class Publisher {
     std::function<std::optional<Delegation>(Period)> delegation;
     // A new one at each call: Origin::courier(colour_of(service)).
     std::function<std::unique_ptr<Courier>()> courier;
+    // For a first try that nobody waits for: couriers_through_hub.
+    std::function<CouriersBySeat(const Seating&)> through_hub = [](const Seating& /*seating*/) {
+      return CouriersBySeat();
+    };
     // While it says no, no new revision is made; it is asked again shortly.
     std::function<bool()> may_revise = [] { return true; };
     // Whether a directory's descriptor with this certificate shows that the host's signing keys

@@ -31,7 +31,7 @@ class PublisherPool {
   RosterRings& rings() const { return rings_; }
   // Unlike the view of `rings`, it is never a passing copy.
   RosterView& roster() const { return roster_; }
-  // A turn is one descriptor on its first way out, with a circuit for each seat.
+  // A turn is one descriptor on its first way out, to every seat.
   Turnstile& first_tries() { return first_tries_; }
   // A turn is one later request, for a descriptor that has no quorum.
   Turnstile& repairs() { return repairs_; }

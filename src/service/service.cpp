@@ -140,6 +140,7 @@ Publisher::Options Service::publishing() {
             return identity_.delegation(period, origin_.roster()->parameters().period);
           },
       .courier = [this] { return couriers_.for_publication(); },
+      .through_hub = std::bind_front(couriers_through_hub, std::ref(origin_), colour_of(key())),
       .may_revise = [this] { return retirement() || membership_.may_publish() || drains_alone(); },
       .superseded_by =
           [this](const wire::Descriptor& rival) {

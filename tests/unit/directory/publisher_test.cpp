@@ -339,6 +339,77 @@ TEST(Publisher, AuditsNoPeriodBeforeItBegins) {
   EXPECT_EQ(audits_when_hurried(), 2U);
 }
 
+std::size_t audits_in(Scene& scene, Duration span) {
+  scene.sent.clear();
+  scene.run_signed(span);
+  return scene.sent[Kind::kAudit];
+}
+
+TEST(Publisher, AuditsAShortPeriodAFewTimesOnceFixes2HasStarted) {
+  for (const bool fixes2 : {false, true}) {
+    Scene scene(
+        {.period = 20min, .into_period = 3min, .fixes2 = fixes2, .only_service_arcs = true});
+    scene.published();
+    const std::size_t audits = audits_in(scene, 11min);
+    EXPECT_GE(audits, fixes2 ? 1U : 4U);
+    EXPECT_LE(audits, fixes2 ? 2U : 9U);
+  }
+}
+
+// It publishes for that period alone.
+Publisher::Options options_for(Scene& scene, Period period) {
+  return {.service = scene.identity.public_key(),
+          .delegation = [&scene](Period at) { return scene.delegation(at); },
+          .courier = [&scene] { return scene.courier(scene.service); },
+          .period = period};
+}
+
+TEST(Publisher, AuditsAPeriodThatHasEndedOnlyAfterAnOutage) {
+  Scene scene({.into_period = 3h, .fixes2 = true, .only_service_arcs = true});
+  const WallTime end = scene.calendar().end(scene.period());
+  Publisher publisher(scene.pool(), options_for(scene, scene.period()));
+  publisher.set_contents({});
+  EXPECT_GE(audits_in(scene, end - scene.scheduler.wall()), 1U);
+  EXPECT_EQ(audits_in(scene, scene.calendar().allowance() - 10s), 0U);
+  publisher.retry();
+  EXPECT_EQ(audits_in(scene, 5s), 1U);
+}
+
+// A hub that says that it has reached nobody.
+class FalseHub final : public Courier {
+ public:
+  explicit FalseHub(Scheduler& scheduler) : answer_(scheduler) {}
+  void ask(const NodeId& /*directory*/, Bytes /*request*/, Answered done) override {
+    answer_.start(10s, [done = std::move(done)] { done(std::nullopt); });
+  }
+
+ private:
+  Timer answer_;
+};
+
+TEST(Publisher, NoHubCanKeepADescriptorFromItsSeatsUntilThePeriodBegins) {
+  for (const Duration left : {5s, 19s, 21s, 60s}) {
+    Scene scene({.into_period = 4h - left, .only_service_arcs = true});
+    const Period coming = next(scene.period());
+    scene.announce(coming);
+    scene.teach_all();
+    int hubs = 0;
+    Publisher::Options options = options_for(scene, coming);
+    options.through_hub = [&](const Seating& seating) {
+      ++hubs;
+      CouriersBySeat couriers;
+      for (const SeatState& seat : seating.seats)
+        couriers.emplace(seat.id, std::make_unique<FalseHub>(scene.scheduler));
+      return couriers;
+    };
+    Publisher publisher(scene.pool(), options);
+    publisher.set_contents({});
+    scene.run_signed(left - 1s);
+    EXPECT_EQ(hubs, left > 20s ? 1 : 0);
+    EXPECT_EQ(publisher.acknowledgements().size(), 1U) << left / 1s;
+  }
+}
+
 TEST(Publisher, ACopyBeyondTheQuorumWaitsAtTheGateOnlyWhileThereIsOne) {
   Scene scene({.only_service_arcs = true});
   scene.published();
