@@ -158,6 +158,11 @@ bool Desk::pressed() const {
   return (overflows || (queued_ > recently && lane_.saturated())) && lane_.lacks_room();
 }
 
+bool Desk::has_detour() const {
+  return has_quicker_way() && lane_.delay() <= kShortDelay && !lane_.saturated() &&
+         !lane_.lacks_room();
+}
+
 void Desk::turn_away(std::uint32_t number) {
   answer(number, lane_.lacks_room() ? wire::Verdict::kBusy : wire::Verdict::kLate);
 }
@@ -217,6 +222,7 @@ void Desk::speak() {
   const bool behind = now - queued_ < kBehindFor || (key_->leeway && key_->replays.nearly_full());
   was_full_ = pressed();
   outbox_.load = was_full_ ? wire::Load::kFull : (behind ? wire::Load::kBehind : wire::Load::kCalm);
+  if (has_detour()) outbox_.extensions.set(wire::Detour{});
   circuit_.send(
       wire::encode<wire::FromHost>(std::exchange(outbox_, {.withdrawn = outbox_.withdrawn})));
 }

@@ -106,6 +106,10 @@ class Desk : public std::enable_shared_from_this<Desk> {
   [[nodiscard]] bool take(wire::Introductions batch);
   // Whether the point has lately had more than the host could take.
   bool pressed() const;
+  // Whether hellos are held up on this way, and reach the host promptly by another point.
+  std::function<bool()> has_quicker_way = [] { return false; };
+  // That, and the host could start on them at once. See wire::Detour.
+  bool has_detour() const;
   // Every later message says that the service is stopping. `at_once` sends one for that alone.
   void withdraw(bool at_once);
 

@@ -11,6 +11,7 @@ class OriginNetwork final : public PointNetwork {
   OriginNetwork(Origin& origin, Colour colour) : origin_(origin), colour_(colour) {}
 
   bool online() const override { return !origin_.trouble(colour_); }
+  bool has_fixes2() const override { return origin_.roster().has_started(Capability::kFixes2); }
   std::optional<NodeId> pick(const std::vector<NodeId>& taken) override;
   bool is_up(const NodeId& relay) const override { return origin_.settled().up(relay); }
   std::uint32_t weight(const NodeId& relay) const override;

@@ -21,6 +21,10 @@ constexpr Duration kOfflinePause = 2s;
 // A slow line is strained for good, and must still be rid of a relay that will not have it.
 constexpr Duration kLongestExcuse = 10min;
 constexpr Duration kLateOnTheWay = 150ms;
+// About what a visitor needs to reach another point.
+constexpr Duration kWorthADetour = 400ms;
+// After a stall hellos come in a bunch, whose last are prompt.
+constexpr Duration kHeldUpFor = 2s;
 // Its own, and one to each directory for the descriptor that lists it.
 constexpr std::size_t kCircuitsForNewPoint = 6;
 
@@ -170,9 +174,13 @@ void Point::check() {
 // It goes by this point's own best, so that none is left for being far away.
 bool Point::await_answer() {
   const auto stalled = [this] {
-    if (checked_under_ >= wire::kLeastCrowd) return;
+    // A crowd may itself be why. It can then have the circuit changed now and again, as each of its
+    // joins draws a new middle too, but that must count nothing against the point.
+    const bool by_crowd = checked_under_ >= wire::kLeastCrowd;
+    const bool is_steady = context_.scheduler.now() >= registered_at_ + kSteady;
+    if (by_crowd && !(is_steady && desk_->has_detour())) return;
     log::debug("the way to an introduction point is slow, so it is dialled again");
-    was_slow_ = true;
+    was_slow_ = !by_crowd;
     lose();
   };
   if (!quickest_ || !circuit_->await_answer(2 * *quickest_, stalled)) return false;
@@ -216,6 +224,7 @@ void Point::hear(ByteSpan message) {
     if (checked_under_) *checked_under_ += count + batch->waiting + batch->turned_away;
     const Time shown = context_.scheduler.now() - std::chrono::milliseconds(batch->clock_ms);
     came_late_ = shown - kLateOnTheWay > epoch_;
+    if (shown - kWorthADetour > epoch_) held_up_until_ = context_.scheduler.now() + kHeldUpFor;
     epoch_ = std::min(epoch_, shown);
     return desk_->take(std::move(*batch)) ? on_introductions(count) : lose();
   }
@@ -227,6 +236,11 @@ void Point::hear(ByteSpan message) {
   failed_dials_ = 0;
   desk_ = std::make_shared<Desk>(context_.scheduler, context_.admission, context_.receiver,
                                  *circuit_, key_);
+  desk_->has_quicker_way = [this] {
+    return is_held_up() && context_.network.has_fixes2() && is_any_prompt();
+  };
+  came_late_ = false;
+  held_up_until_ = {};
   if (withdrawn_) desk_->withdraw(false);
   offer_early_key();
   ever_registered_ = heard_ = true;

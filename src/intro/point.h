@@ -59,6 +59,10 @@ class Point {
   bool spent() const { return key_->replays.full(); }
   // The last introductions took much longer on their way than the quickest have.
   bool came_late() const { return came_late_; }
+  // It works, and none has lately come late.
+  bool is_prompt() const { return working() && !came_late_ && !is_held_up(); }
+  // Whether any point of the service is.
+  std::function<bool()> is_any_prompt = [] { return false; };
   bool pressed() const { return desk_ && desk_->pressed(); }
 
   // A point that needs a circuit says so by `on_change`, and dials once it is given a turn.
@@ -100,6 +104,7 @@ class Point {
 
   void begin(const wire::IntroToken& token, std::optional<Leeway> leeway);
   bool at_seat() const { return key_->leeway.has_value(); }
+  bool is_held_up() const { return context_.scheduler.now() < held_up_until_; }
   void dial_soon();
   void line_up();
   void dial();
@@ -126,6 +131,8 @@ class Point {
   // Its last circuit failed a check, so the next must show that the relay was not why.
   bool was_slow_ = false;
   bool came_late_ = false;
+  // Some have come so late that a second try at another point would have been quicker.
+  Time held_up_until_{};
   // When the point's clock read 0, going by its quickest message since a check was last passed.
   Time epoch_ = Time::max();
   bool withdrawn_ = false;

@@ -34,6 +34,8 @@ class PointNetwork {
 
   // Whether the host itself can build circuits. While it cannot, no point is to blame.
   virtual bool online() const = 0;
+  // Whether Capability::kFixes2 has started.
+  virtual bool has_fixes2() const = 0;
   // A relay that every node knows, picked by weight with no regard to guards, and none of `taken`.
   virtual std::optional<NodeId> pick(const std::vector<NodeId>& taken) = 0;
   // Whether the roster has it, and does not mark it down.

@@ -290,6 +290,9 @@ void PointSet::add(const NodeId& relay, Time ends, const std::optional<PointSecr
   Point& point = points_.emplace_back(context_, relay, ends, secrets).point;
   if (withdrawn_) point.withdraw();
   point.on_change = [this] { review_soon(); };
+  point.is_any_prompt = [this] {
+    return std::ranges::any_of(points_, &Point::is_prompt, &Entry::point);
+  };
   point.on_introductions = [this, &point](std::size_t count) {
     weigh_load(count, point);
     // Visitors go around a slow point, which costs less than a new circuit unless they are many.

@@ -126,6 +126,7 @@ void IntroQueue::introduce(wire::Introduce introduction, std::unique_ptr<Hop> cl
     // Early data costs the host a key agreement, which a queue makes the dearer of the two.
     const bool queue = crowded();
     tell(stayed->second.hop, wire::IntroWaiting{queue ? std::nullopt : early_key_, queue});
+    if (has_detour()) stayed->second.hop->say_late();
   }
   plan_tick();
   watch_host();
@@ -323,12 +324,15 @@ void IntroQueue::watch_host() {
     const bool doubted = commons_.late_hosts.too_many([](const auto& /*alarm*/) { return true; });
     const bool is_behind =
         load_ != wire::Load::kCalm && commons_.scheduler.now() < heard_ + kSlowFor;
-    if (is_behind || slow() || !commons_.margin() || doubted) return;
-    for (auto& [number, caller] : forwarded_) {
-      if (caller.hop) caller.hop->say_late();
-    }
-    for (auto& [serial, caller] : waiting_) caller.hop->say_late();
+    if (!is_behind && !slow() && commons_.margin() && !doubted) say_late();
   });
+}
+
+void IntroQueue::say_late() {
+  for (auto& [number, caller] : forwarded_) {
+    if (caller.hop) caller.hop->say_late();
+  }
+  for (auto& [serial, caller] : waiting_) caller.hop->say_late();
 }
 
 void IntroQueue::hear(ByteSpan message) {
@@ -368,6 +372,9 @@ void IntroQueue::hear(ByteSpan message) {
     }
   }
   shed();
+  const bool had_detour = has_detour();
+  detour_until_ = said->extensions.find(wire::Detour::kTag) ? heard_ + kSlowFor : Time{};
+  if (has_detour() && !had_detour) say_late();
   forward_soon();
   plan_tick();
   watch_host();

@@ -112,12 +112,14 @@ class IntroQueue {
   bool overflows() const;
   bool flooded() const;
   bool crowded() const;
+  bool has_detour() const { return commons_.scheduler.now() < detour_until_; }
   Duration silence() const;
 
   void forward_soon();
   void forward();
   Duration time_to_answer() const;
   void watch_host();
+  void say_late();
   void hear(ByteSpan message);
   [[nodiscard]] bool settle(const wire::Answer& answer);
   void tick(Time due);
@@ -136,6 +138,8 @@ class IntroQueue {
   Time answered_{};
   Time credit_spent_{};
   Time slow_until_{};
+  // See wire::Detour.
+  Time detour_until_{};
   Presence presence_ = Presence::kHeard;
   // A client has been told so since the host last spoke.
   bool missed_ = false;

@@ -223,6 +223,11 @@ struct LateRefusal {
 enum class Load : std::uint8_t { kCalm, kBehind, kFull, kMaxValue = kFull };
 
 // Each answer gives its credit back.
+// On Answers: the host has room and a quicker way to another point, so visitors should go there.
+struct Detour {
+  static constexpr ExtensionTag kTag = may_ignore(1);
+};
+
 struct Answers {
   Credit credit = 0;
   Load load = Load::kCalm;

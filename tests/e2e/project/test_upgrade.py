@@ -13,7 +13,7 @@ from harness.next_release import NEXT, NextRelease
 
 RESERVED_TAG = str(0x2A2A)
 TAGS_OF_STEADY = {("HopRequest", "1"), ("ForkRequest", "1"), ("Extend", "1")}
-TAGS_OF_FIXES2 = {("DirectoryRequest", "1")}
+TAGS_OF_FIXES2 = {("DirectoryRequest", "1"), ("FromHost", "1")}
 # What an origin says to others than its guard.
 PAST_THE_GUARD = {
     *("HopRequest", "Extend", "ForkRequest", "IntroRequest", "FromHost", "DirectoryRequest"),

@@ -25,6 +25,7 @@ class FakeHop final : public Hop {
       wire->origin->on_message(message);
     });
   }
+  void say_late() override { world_.told_late += std::exchange(wire_->told_late, true) ? 0 : 1; }
 
  private:
   World& world_;
@@ -45,15 +46,24 @@ class FakeCircuit final : public PointCircuit {
   }
   void send(ByteSpan message) override {
     if (from_host_ && world_.host_frozen) return;
+    const auto said = wire::decode<wire::FromHost>(message);
+    const auto* answers = said ? std::get_if<wire::Answers>(&*said) : nullptr;
+    if (answers != nullptr && answers->extensions.find(wire::Detour::kTag)) ++world_.detours;
     world_.after(kOneWay, [wire = wire_, message = copy_of(message)] {
       if (wire->hop != nullptr && !wire->cut) wire->hop->on_message(message);
     });
   }
+  bool await_answer(Duration least, const Task& stalled) override {
+    if (world_.pins_answer) overdue_.start(least, stalled);
+    return world_.pins_answer;
+  }
+  void note_answer() override { overdue_.stop(); }
 
  private:
   World& world_;
   std::shared_ptr<Wire> wire_;
   bool from_host_;
+  Timer overdue_{world_.clock};
 };
 
 }  // namespace
@@ -165,9 +175,10 @@ void World::cut(const NodeId& relay) {
   }
 }
 
-void World::hold_up(Duration delay) {
+void World::hold_up(Duration delay, const std::optional<NodeId>& from) {
   for (const auto& held : host_wires_) {
-    if (const auto wire = held.lock()) wire->held_up = delay;
+    const auto wire = held.lock();
+    if (wire && from.value_or(wire->relay) == wire->relay) wire->held_up = delay;
   }
 }
 

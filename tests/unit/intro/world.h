@@ -23,6 +23,7 @@ struct Wire {
   bool cut = false;
   NodeId relay;
   Duration held_up{};
+  bool told_late = false;
 };
 
 // A service, whose visits cost the machine time but need no keys.
@@ -74,6 +75,8 @@ class World final : public PointNetwork {
   ~World() override;
 
   bool online() const override { return host_online; }
+  bool has_fixes2() const override { return fixes2; }
+  bool fixes2 = true;
   std::optional<NodeId> pick(const std::vector<NodeId>& taken) override;
   std::uint32_t relay_weight = 12'500;
   std::uint32_t weight(const NodeId& /*relay*/) const override { return relay_weight; }
@@ -88,7 +91,7 @@ class World final : public PointNetwork {
   // Breaks the host's circuits to a relay.
   void cut(const NodeId& relay);
   // Delays what comes to the host on the circuits that it has now.
-  void hold_up(Duration delay);
+  void hold_up(Duration delay, const std::optional<NodeId>& from = std::nullopt);
 
   ManualScheduler clock;
   Random random;
@@ -113,6 +116,12 @@ class World final : public PointNetwork {
   std::set<NodeId> marked_down;
   std::set<NodeId> dialled;
   std::size_t dials = 0;
+  // How many visitors have had a late signal.
+  std::size_t told_late = 0;
+  // How often the host has sent wire::Detour.
+  std::size_t detours = 0;
+  // Whether a host can tell that an overdue probe is not the doing of its pins.
+  bool pins_answer = false;
 
  private:
   struct Visitor;
