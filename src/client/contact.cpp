@@ -147,6 +147,8 @@ void Contact::met(Meeting& meeting) {
     leaving_visit_.reset();
     settle_soon();
   };
+  tunnel_->hedge_requests(
+      [this] { return visits_.origin().roster().has_started(Capability::kFixes2) && may_hedge(); });
   tunnel_->on_slow = [this] { seek_second_circuit(); };
   tunnel_->on_clogged = [this] { leave_clogged_circuit(); };
   tunnel_->on_needs_circuit = [this] { resume(Visit::Run::kDraining); };
@@ -275,9 +277,13 @@ bool Contact::link_to_guard_is_full() {
   return queue_seen_ > now() - kQueueRemembered;
 }
 
+bool Contact::may_hedge() {
+  if (is_resuming() || second_visit_ || leaving_visit_ || link_to_guard_is_full()) return false;
+  return visits_.origin().hedger(other(colour_of(visitor_.service))).allow(second_circuits_);
+}
+
 void Contact::seek_second_circuit() {
-  if (is_resuming() || second_visit_ || leaving_visit_ || link_to_guard_is_full()) return;
-  if (!visits_.origin().hedger(other(colour_of(visitor_.service))).allow(second_circuits_)) return;
+  if (!may_hedge()) return;
   second_visit_ = revisit(Visit::Run::kDraining);
   second_visit_->on_met = [this](Meeting& meeting) {
     second_visit_.reset();

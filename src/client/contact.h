@@ -56,6 +56,7 @@ class Contact {
   void resume_failed(const Failure& failure, Visit::Run if_draining);
   void stop_resuming();
   bool link_to_guard_is_full();
+  bool may_hedge();
   void seek_second_circuit();
   void leave_clogged_circuit();
   void move_to(Meeting& meeting);

@@ -461,6 +461,8 @@ Duration Line::overdue() const {
   return most;
 }
 
+bool Line::is_owed_little() const { return owed_an_answer() && outbox_.size() <= kFirstFlight; }
+
 bool Line::needs_timing() const { return received_ >= kSomeRecords && outbox_.empty(); }
 
 void Line::close() {

@@ -93,6 +93,8 @@ class Line {
   // Closed, or the far side has left or broken the protocol.
   bool over() const { return over_ || outbox_.failed(); }
   bool owed_an_answer() const { return !outbox_.empty(); }
+  // It is, for so few records that they make no queue.
+  bool is_owed_little() const;
   // How many of its records the far side has, modulo 2^32.
   std::uint32_t acknowledged() const { return outbox_.first_number(); }
   // The same count, once all that is now queued has arrived.

@@ -28,6 +28,11 @@ class RoundTrip {
   Duration least() const { return least_; }
   // An answer that takes longer than this is late.
   Duration longest() const { return mean_ + std::max(mean_, 4 * spread_); }
+  // One that takes longer than this has more than a lost packet behind it. A guess allows for that.
+  Duration overdue() const {
+    constexpr Duration kLostPacket = 250ms;
+    return measured_ ? mean_ + std::max({mean_ / 2, 4 * spread_, kLostPacket}) : mean_;
+  }
 
  private:
   Duration mean_;

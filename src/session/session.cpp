@@ -312,6 +312,16 @@ void Session::note_conversation(wire::StreamId id, bool is_one) {
   if (changed) line_.set_gentle(!conversations_.empty());
 }
 
+// A host acknowledges whatever its backend does, so only the path can make a request overdue.
+// Behind a transfer it would be the session's own queue.
+std::optional<Duration> Session::request_overdue() const {
+  const bool awaits = asks_ > 0 || std::ranges::any_of(streams_, [](const auto& entry) {
+                        return !entry.second.has_received();
+                      });
+  if (side_ == Side::kHost || !awaits || streams_.size() > 1 || !line_.is_owed_little()) return {};
+  return line_.round_trip().overdue();
+}
+
 void Session::watch() {
   using Action = Watchdog::Action;
   const Time now = scheduler_.now();
@@ -320,9 +330,9 @@ void Session::watch() {
   const bool has_streams =
       std::ranges::any_of(streams_, [](const auto& entry) { return entry.second.needs_line(); });
   for (;;) {
-    const Action action = watchdog_.poll(
-        now,
-        {line_.connected(), has_streams, line_.owed_an_answer(), line_.round_trip().longest()});
+    const Action action =
+        watchdog_.poll(now, {line_.connected(), has_streams, line_.owed_an_answer(),
+                             line_.round_trip().longest(), request_overdue()});
     if (action == Action::kWait) break;
     if (action == Action::kGiveUp || line_.over()) return end();
     if (action == Action::kDismiss) dismiss();

@@ -57,6 +57,7 @@ class Session final : private Line::Owner, private Stream::Owner {
   void add_circuit(std::unique_ptr<Carrier> carrier, CipherPair ciphers) {
     line_.add(std::move(carrier), std::move(ciphers));
   }
+  void hedge_requests(std::function<bool()> may) { watchdog_.may_hedge = std::move(may); }
   void allow_purges() { line_.send(wire::UnknownKind{wire::kPurgeKind, {}}); }
   void count_as_moved() { line_.count_as_moved(); }
   bool accepts_streams() const;
@@ -117,6 +118,7 @@ class Session final : private Line::Owner, private Stream::Owner {
   // The one to read from, if the line would take that at once.
   std::optional<Lane> next_lane();
   void note_conversation(wire::StreamId id, bool is_one);
+  std::optional<Duration> request_overdue() const;
   void watch();
   void watch_speed();
   void report();

@@ -103,6 +103,10 @@ void ClientTunnel::add_circuit(std::unique_ptr<Circuit> circuit, Established est
                         std::move(established.transport.ciphers));
 }
 
+void ClientTunnel::hedge_requests(std::function<bool()> may) {
+  session_->hedge_requests(std::move(may));
+}
+
 void ClientTunnel::allow_purges() { session_->allow_purges(); }
 bool ClientTunnel::is_backlogged() const { return session_->is_backlogged(); }
 std::optional<Time> ClientTunnel::last_heard() const { return session_->last_heard(); }

@@ -96,6 +96,9 @@ class ClientTunnel final : public Tunnel {
   // Unverified, and perhaps unasked for. It must not destroy the tunnel.
   Callback<const wire::KeyProof&> on_proof;
 
+  // `may` is asked when a request's acknowledgement is overdue. If so, `on_needs_circuit` comes
+  // before the circuit seems lost.
+  void hedge_requests(std::function<bool()> may);
   // As `resume`, but the session uses this circuit beside the one that it has.
   void add_circuit(std::unique_ptr<Circuit> circuit, Established established);
 

@@ -11,6 +11,7 @@ namespace {
 // On top of the round trip: the delayed acknowledgement, and a loop that is a little behind.
 constexpr Duration kSlack = 100ms;
 constexpr Duration kLeastPatience = 750ms;
+constexpr Duration kLeastWaitForHedge = 500ms;
 constexpr Duration kMostPatience = 15s;
 constexpr Duration kFalseAlarmMemory = 20s;
 constexpr Duration kFreshLoss = 1s;
@@ -42,10 +43,12 @@ Watchdog::Watchdog(Side side, Time now)
 void Watchdog::heard(Time now) {
   quiet_since_ = sign_of_life_ = now;
   last_heard_ = now;
-  lost_since_.reset();
+  const bool seemed_lost = std::exchange(lost_since_, std::nullopt).has_value();
   unproven_moves_ = 0;
-  if (std::exchange(asking_, false)) {
-    recovered_ = true;
+  hedge_weighed_ = false;
+  if (!std::exchange(asking_, false)) return;
+  recovered_ = true;
+  if (seemed_lost) {
     false_alarms_ = std::min(false_alarms_ + 1, kMostDoublings);
     last_false_alarm_ = now;
   }
@@ -92,6 +95,14 @@ Time Watchdog::host_limit(Time now, const Facts& facts) {
   return *lost_since_ + kHostWaitsForResume;
 }
 
+bool Watchdog::wants_hedge(Time now, const Facts& facts) {
+  if (!facts.request_overdue || hedge_weighed_ || false_alarms_ > 0 || asking_) return false;
+  if (!reached(now, quiet_since_ + std::max(*facts.request_overdue, kLeastWaitForHedge)))
+    return false;
+  hedge_weighed_ = true;
+  return may_hedge();
+}
+
 Watchdog::Action Watchdog::poll_client(Time now, const Facts& facts) {
   if (std::exchange(recovered_, false)) return Action::kStopAsking;
   if (!facts.has_streams && !facts.owed) return facts.connected ? Action::kWait : Action::kGiveUp;
@@ -108,7 +119,9 @@ Watchdog::Action Watchdog::poll_client(Time now, const Facts& facts) {
   if (lost_since_ && !on_trial && reached(now, *lost_since_ + kResumeWithin))
     return Action::kGiveUp;
 
-  if (lost && !asking_ && (free_ask_ || reached(now, now + asks_.wait(now)))) {
+  const bool may_ask = free_ask_ || asks_.wait(now) == 0s;
+  if (lost ? !asking_ && (may_ask || reached(now, now + asks_.wait(now)))
+           : may_ask && wants_hedge(now, facts)) {
     if (!std::exchange(free_ask_, false)) asks_.spend(now);
     asking_ = true;
     return Action::kAskForCircuit;
@@ -116,6 +129,7 @@ Watchdog::Action Watchdog::poll_client(Time now, const Facts& facts) {
   const Duration gap = doubled(kFirstPing, pings_, kSlowestPing);
   if (!lost && !facts.owed && reached(now, quiet_since_ + gap)) {
     pings_ = std::min(pings_ + 1, kMostDoublings);
+    hedge_weighed_ = true;
     return Action::kPing;
   }
   return Action::kWait;

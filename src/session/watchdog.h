@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 #include <optional>
 #include <utility>
 
@@ -29,10 +30,16 @@ class Watchdog {
     bool owed = false;
     // See RoundTrip::longest.
     Duration longest_round_trip{};
+    // Set while a request is all that is owed an answer: when that is overdue. See
+    // RoundTrip::overdue.
+    std::optional<Duration> request_overdue;
   };
   enum class Action { kWait, kPing, kAskForCircuit, kStopAsking, kDismiss, kHangUp, kGiveUp };
 
   Watchdog(Side side, Time now);
+
+  // Asked once for each overdue request. If so, it asks for a circuit before this one seems lost.
+  std::function<bool()> may_hedge = [] { return false; };
 
   // An authentic payload has come.
   void heard(Time now);
@@ -56,6 +63,7 @@ class Watchdog {
 
  private:
   Action poll_client(Time now, const Facts& facts);
+  bool wants_hedge(Time now, const Facts& facts);
   Time host_limit(Time now, const Facts& facts);
   // Whether `time` has come. If not, the deadline is no later than that.
   bool reached(Time now, Time time);
@@ -83,6 +91,8 @@ class Watchdog {
   bool free_ask_ = false;
   bool asking_ = false;
   bool recovered_ = false;
+  // The present wait for an answer has had its chance of a hedge, or is only for a ping.
+  bool hedge_weighed_ = false;
 };
 
 }  // namespace lh::session
