@@ -63,5 +63,6 @@ Measured measure(std::jthread& relay, const Counts& counts, std::uint64_t warm_u
 std::vector<Option> common_options();
 Command cells_command();
 Command handshakes_command();
+Command mesh_command();
 
 }  // namespace lh::bench

@@ -44,5 +44,6 @@ std::vector<Option> common_options() {
 
 int main(int argc, char** argv) {
   using namespace lh::bench;
-  return lh::run_command({cells_command(), handshakes_command()}, {argv + 1, argv + argc});
+  return lh::run_command({cells_command(), handshakes_command(), mesh_command()},
+                         {argv + 1, argv + argc});
 }
