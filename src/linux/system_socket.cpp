@@ -15,6 +15,7 @@
 #include "linux/congestion_control.h"
 #include "linux/local_readers.h"
 #include "linux/raw_address.h"
+#include "linux/tcp_progress.h"
 
 // The simulation defines this too, where all its stand-ins for curves and randomness need it. So
 // the linker refuses any program that has one of those and a real socket.
@@ -143,6 +144,7 @@ class SystemSocket final : public Socket {
     if (put.status == Transfer::kFailed) note_error(errno);
     if (put.status == Transfer::kDone) {
       all_read_ = false;
+      progress_.note_write();
       check_silence_later();
     }
     return put;
@@ -196,6 +198,7 @@ class SystemSocket final : public Socket {
 
   void shut_down_writing() override {
     sent_end_ |= shutdown(descriptor(), SHUT_WR) == 0;
+    progress_.note_write();
     check_silence_later();
   }
   void reset_on_close(bool on) override { set_reset_on_close(descriptor(), on); }
@@ -233,10 +236,7 @@ class SystemSocket final : public Socket {
     set_option(descriptor(), IPPROTO_TCP, kLongestRetryOption, kLongestRetryMilliseconds);
     silence_check_ = std::make_unique<Timer>(loop_);
   }
-  Progress progress() const override {
-    const tcp_info now = info();
-    return {now.tcpi_rtt * 1us, now.tcpi_unacked > 0, now.tcpi_last_ack_recv * 1ms};
-  }
+  Progress progress() const override { return progress_.of(descriptor()); }
   std::optional<Endpoint> remote() const override {
     return ask_endpoint(getpeername, descriptor());
   }
@@ -340,6 +340,7 @@ class SystemSocket final : public Socket {
 
   SystemLoop& loop_;
   Watch watch_;
+  mutable TcpProgress progress_;
   LocalReaders& readers_;
   const Endpoint caller_;
   std::unique_ptr<LocalReaders::Follower> follower_;
