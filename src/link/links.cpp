@@ -393,12 +393,12 @@ void Links::tidy() {
   std::erase_if(dialled_, [](const auto& link) { return link.expired(); });
   std::vector<std::shared_ptr<Link>> strangers;
   for (const auto& [key, link] : links_) {
+    const bool idle = now - link->last_heard() > kUnusedLife && link->unused();
+    if (link->was_listed_ && !idle) continue;
     const bool listed = link->peer() && in_roster_ && in_roster_(*link->peer());
     if (listed) link->was_listed_ = true;
     const bool stranger = !link->peer() || (link->was_listed_ && !listed);
-    if (stranger && link->unused() && now - link->last_heard() > kUnusedLife) {
-      strangers.push_back(link);
-    }
+    if (stranger && idle) strangers.push_back(link);
   }
   for (const auto& link : strangers) link->close();
 }

@@ -181,7 +181,6 @@ std::optional<Peer> Relay::draw(Purpose purpose) {
 void Relay::probe_down_or_restarted() {
   const RosterPtr before = std::exchange(seen_, roster_.current());
   for (const RelayInfo& relay : seen_->relays()) {
-    if (relay.up() && !links_.round_trip(relay.id)) continue;
     const RelayInfo* was = before->find(relay.id);
     if (was == nullptr) continue;
     if (was->up() && !relay.up()) links_.doubt(relay.id);
