@@ -1,7 +1,9 @@
 #pragma once
 
+#include "circuit/line_check.h"
 #include "circuit/pin_trial.h"
 #include "circuit/start_watch.h"
+#include "guard/late_spell.h"
 #include "guard/pin_choice.h"
 #include "guard/pin_load.h"
 
@@ -17,8 +19,10 @@ class Failover {
   struct Policy {
     // See PinHealth.
     Duration limit;
-    // How long a pin must have been late, and the least time between the echoes that show it.
+    // How long a pin's spell must have lasted before it is left, and before another is tried on a
+    // link that is open. And the least time between the echoes that show that.
     Duration late_for{};
+    Duration tries_after{};
     Duration echo_gap{};
     // How long past the quickest round trip a guard's echo may be owed, before that counts.
     Duration guards_grace;
@@ -57,14 +61,23 @@ class Failover {
     // Since then: the longest backlog that an echo left behind, and the most that one was late.
     Duration backlog{};
     Duration worst{};
-    Time late_since = Time::max();
+    LateSpell spell;
+    // Before a third guard is dialled, and when the one began that passed.
+    std::unique_ptr<LineCheck> line_check;
+    std::optional<Time> line_was_clear;
     std::unique_ptr<PinTrial> trial;
     NodeId tried;
+    // In cells a second, once that has passed.
+    std::optional<double> tried_rate;
+    // It has been passed over, but only as mildly late.
+    bool keeps_points = false;
     Timer timer;
   };
   struct History {
     Time asked = Time::min();
     Time next_trial = Time::min();
+    // Of a guard: its quickest round trip when it last had a link.
+    std::optional<Duration> distance;
     // Of a guard: the test of its room, and how many in a row have fallen short.
     std::unique_ptr<PinTrial> proof;
     int short_proofs = 0;
@@ -77,14 +90,19 @@ class Failover {
   std::uint32_t weight_of(const PinHop& pin) const;
   void asked(Trunk& trunk, Duration own_delay);
   void answered(Trunk& trunk, Duration taken);
+  void note_distances(const NodeId& guard);
   void review_after(const PinHop& pin, Duration wait);
   void review(PinHop pin);
   bool awaits_guard(const PinHop& pin) const;
   bool is_excused(const PinHop& pin) const;
   std::uint64_t cells_since_late(const PinHop& pin) const;
-  bool is_acknowledged_promptly(const NodeId& guard) const;
+  double rate_since_late(const PinHop& pin) const;
+  double load_on(const PinHop& pin) const;
+  bool may_be_own_doing(const PinHop& pin);
+  bool advance(const PinHop& pin);
+  bool check_line(const PinHop& guard, const NodeId& absent);
   bool may_dial(const NodeId& late_guard) const;
-  bool begin_trial(const PinHop& pin, const RelayInfo& other);
+  void begin_trial(const PinHop& pin, const RelayInfo& other);
   PinTrial::Terms trial_terms(const PinHop& rival, Duration distance, Duration lateness,
                               double load);
   void try_for_start(const StartWatch::Finding& late);
@@ -92,7 +110,7 @@ class Failover {
   bool lacks_room(const NodeId& guard) const;
   void prove_room(const PinHop& guard);
   std::shared_ptr<Trunk> trunk_to(const PinHop& pin);
-  void end_trial(PinHop pin, bool passed);
+  void give_up(PinHop pin);
   void dismiss(const PinHop& pin);
 
   CircuitContext& context_;

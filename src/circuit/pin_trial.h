@@ -32,6 +32,9 @@ class PinTrial {
   // It gives up a dial that is still under way.
   ~PinTrial();
 
+  // In cells a second.
+  double best_rate() const { return best_rate_; }
+
  private:
   void await_trunk();
   Duration longest_burst() const;

@@ -116,11 +116,9 @@ void StartWatch::end_round() {
 }
 
 // A kernel acknowledges for a program that does not run, so TCP's round trip leaves its stalls out.
-// Through a proxy it says nothing.
 Duration StartWatch::distance() const {
-  const Links::Load link = links_.load(round_.guard);
-  const bool tcp_knows = links_.dials_directly() && by_tcp(link) > 0s;
-  return std::min({link.quickest, tcp_knows ? by_tcp(link) : kLongestRoute, kLongestRoute});
+  return std::min({links_.load(round_.guard).quickest,
+                   load_.tcp_round_trip(round_.guard).value_or(kLongestRoute), kLongestRoute});
 }
 
 std::optional<Duration> StartWatch::nearest_other() const {

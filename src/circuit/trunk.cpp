@@ -93,6 +93,14 @@ void Trunk::time_burst(int echoes, std::function<void(Duration)> then) {
   for (int sent = 0; sent < echoes; ++sent) circuit_->send({});
 }
 
+std::optional<Time> Trunk::newest_owed_for(Duration wait) const {
+  std::optional<Time> newest;
+  for (const SentEcho& echo : echoes_) {
+    if (echo.sent + wait <= context_.loop.now()) newest = echo.sent;
+  }
+  return newest;
+}
+
 void Trunk::note_refusal() {
   if (!ready() || !is_entrance()) return;
   purse_->empty();

@@ -52,6 +52,8 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
   Duration owed_for() const {
     return echoes_.empty() ? 0s : context_.loop.now() - echoes_.front().sent;
   }
+  // When the newest of the echoes left that have been owed for that long.
+  std::optional<Time> newest_owed_for(Duration wait) const;
   // For one that ends at a vanguard: when a cell last came through that, on any circuit.
   Time vanguard_heard() const { return context_.vanguards[{path()[0], path()[1]}].heard; }
 

@@ -39,7 +39,14 @@ Duration PinHealth::silent_for(const PinHop& pin) const {
 
 Duration PinHealth::lateness(const PinHop& pin) const {
   const Record record = find(pin);
-  const Duration seen = std::max(record.mean.at(clock_.now()), record.overdue);
+  return less_own_delay(record, std::max(record.mean.at(clock_.now()), record.overdue));
+}
+
+bool PinHealth::is_late(const PinHop& pin, Duration excess) const {
+  return less_own_delay(find(pin), excess) > limit_;
+}
+
+Duration PinHealth::less_own_delay(const Record& record, Duration seen) const {
   return std::max(seen - kOwnDelaysInEcho * record.own_delay.at(clock_.now()), 0ns);
 }
 

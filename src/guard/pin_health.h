@@ -41,6 +41,8 @@ class PinHealth {
   // A recent mean of how much longer than the quickest its echoes took, or how overdue the next one
   // is, less what this node's own delays could explain.
   Duration lateness(const PinHop& pin) const;
+  // Whether one echo with that excess was late, by the same standard.
+  bool is_late(const PinHop& pin, Duration excess) const;
 
   // An echo took `excess` longer than the pin's quickest.
   void note_answer(const PinHop& pin, Duration excess);
@@ -74,6 +76,7 @@ class PinHealth {
   };
 
   Record find(const PinHop& pin) const;
+  Duration less_own_delay(const Record& record, Duration seen) const;
 
   const Scheduler& clock_;
   const Duration limit_;

@@ -126,6 +126,16 @@ bool PinLoad::may_explain(const PinHop& pin, std::uint32_t weight, double lately
   return load >= most;
 }
 
+std::optional<Duration> PinLoad::tcp_round_trip(const NodeId& guard) const {
+  const Links::Load load = links_.load(guard);
+  const Duration round_trip = load.quickest + load.queue;
+  return links_.dials_directly() && round_trip > 0s ? std::optional(round_trip) : std::nullopt;
+}
+
+bool PinLoad::is_acknowledged_promptly(const NodeId& guard) const {
+  return tcp_round_trip(guard) && links_.load(guard).queue < kLeastQueue;
+}
+
 Duration PinLoad::longest_queue(const NodeId& except) const {
   Duration longest{};
   for (const Links::Load& load : links_.loads()) {

@@ -39,6 +39,10 @@ class PinLoad {
   bool has_other_loops() const { return follows_ || board_; }
   // This loop's link, with the rates and peaks of the others' links to that guard added.
   Links::Load total(const NodeId& guard) const;
+  // TCP's own, which leaves out the stalls of the guard's process. Nothing through a proxy.
+  std::optional<Duration> tcp_round_trip(const NodeId& guard) const;
+  // If so, the guard's delay is on neither line.
+  bool is_acknowledged_promptly(const NodeId& guard) const;
   // The longest that TCP shows on a link whose load could have made it, or 0. It may be on this
   // node's line. Beside a guard, any link that carries more than its room counts as a stall.
   Duration longest_queue(const NodeId& except = {}) const;

@@ -161,16 +161,77 @@ TEST(StarvedGuard, IsLeftForTheThirdWhileTheOtherIsSilent) {
   }
 }
 
+// The other's kernel accepts or refuses a connection promptly, so the host's own line is clear.
+TEST(StarvedGuard, WhoseLineIsSlowIsLeftForTheThirdWhileTheOtherIsFrozenOrDead) {
+  for (std::uint64_t seed = 1; seed <= seeds(4); ++seed) {
+    LoadedHost host(seed);
+    host.freeze_authority();
+    host.download(200, 20s);
+    host.delay(1, 200ms);
+    seed % 2 == 0 ? kill(*host.guards[0]) : host.guards[0]->process->freeze(true);
+    host.download(200, 15s);
+    EXPECT_TRUE(host.uses(2)) << "seed " << seed;
+  }
+}
+
 // A known issue. The host cannot tell that from a queue on its own line.
-TEST(StarvedGuard, WhoseLineIsSlowCanKeepAHostWhoseOtherGuardIsSilent) {
+TEST(StarvedGuard, WhoseLineIsSlowCanKeepAHostWhoseOtherGuardIsCutOff) {
   LoadedHost host(1);
   host.freeze_authority();
   host.download(200, 20s);
   host.delay(1, 200ms);
-  host.guards[0]->process->freeze(true);
+  host.guards[0]->node.machine.cut();
   host.download(200, 15s);
   const bool has_left = host.uses(2);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_left), "has_left");
+}
+
+TEST(StarvedGuard, IsLeftForTheThirdOnceATrialHasFoundTheOtherSilent) {
+  for (std::uint64_t seed = 1; seed <= seeds(3); ++seed) {
+    LoadedHost host(seed);
+    host.freeze_authority();
+    host.download(100, 20s);
+    host.guards[1]->process->freeze(true);
+    host.delay(0, 200ms);
+    host.download(100, 15s);
+    EXPECT_TRUE(host.uses(2)) << "seed " << seed;
+  }
+}
+
+TEST(StarvedGuard, IsLeftWithinThreeSecondsUnderALoad) {
+  for (std::uint64_t seed = 1; seed <= seeds(3); ++seed) {
+    LoadedHost host(seed);
+    host.download(200, 8s);
+    host.delay(0, 200ms);
+    host.download(200, 3s);
+    EXPECT_TRUE(host.uses(1)) << "seed " << seed;
+  }
+}
+
+TEST(StarvedGuard, IsNotLeftAfterADelayThatWasOverInASecondAndAHalf) {
+  for (std::uint64_t seed = 1; seed <= seeds(3); ++seed) {
+    LoadedHost host(seed);
+    host.download(20, 8s);
+    const Duration usual = host.guards[0]->node.machine.hardware().delay;
+    host.delay(0, 200ms);
+    host.download(20, 1300ms);
+    host.delay(0, usual);
+    host.download(20, 10s);
+    EXPECT_THAT(host.log, testing::IsEmpty()) << "seed " << seed;
+  }
+}
+
+// Its second's kernel still accepts connections, but only through that line.
+TEST(StarvedGuard, ADelayOnItsLineMakesNoHostDialItsThirdWhileItsSecondIsFrozen) {
+  for (std::uint64_t seed = 1; seed <= seeds(3); ++seed) {
+    LoadedHost host(seed);
+    host.freeze_authority();
+    host.guards[1]->process->freeze(true);
+    host.download(20, 20s);
+    host.network.host.node.machine.set_delay(150ms);
+    host.download(20, 30s);
+    EXPECT_EQ(host.dials(2), 0) << "seed " << seed;
+  }
 }
 
 // As when another program fills it. To TCP that is just like a guard whose own line is full.
