@@ -21,6 +21,7 @@ class IntroPoint {
   void handle(ByteSpan request, std::unique_ptr<Hop> hop);
 
   void heed_queues(IntroCommons::Margin margin) { commons_.margin = std::move(margin); }
+  void heed_lag(std::function<Duration()> lag) { commons_.lag = std::move(lag); }
   IntroLeases& leases() { return leases_; }
   // Those that have a circuit.
   std::size_t registrations() const { return queues_.size(); }

@@ -261,6 +261,7 @@ void IntroQueue::shed() {
     if (ranks_.size() <= room(static_cast<puzzle::Effort>(-negated_effort))) break;
     turn_away(take(serial));
   }
+  shed_for_lag();
   const Time stale = too_early(kLongestWait);
   const bool overflow = overflows();
   while (!waiting_.empty() && waiting_.begin()->second.since <= stale) {
@@ -271,6 +272,17 @@ void IntroQueue::shed() {
     const std::uint64_t serial = unpaid++->second;
     if (commons_.scheduler.now() - waiting_[serial].since < kUnpaidWaitInFlood) break;
     turn_away(take(serial));
+  }
+}
+
+// One that waits costs a second reply, which only lengthens the queue that would make it late. A
+// newcomer so has its outcome in its first reply, and can go to another point.
+void IntroQueue::shed_for_lag() {
+  const std::size_t most = unused() + kMostWaitingInLag;
+  if (ranks_.size() <= most || commons_.lag() < kLagging) return;
+  while (ranks_.size() > most && ranks_.rbegin()->first == 0) {
+    Caller caller = take(ranks_.rbegin()->second);
+    full() ? turn_away(std::move(caller)) : tell(caller.hop, unheard(was_slow(), true));
   }
 }
 

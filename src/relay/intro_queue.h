@@ -26,6 +26,8 @@ struct IntroCommons {
   Margin margin = [] { return Duration{}; };
   FalseAlarms<std::uint64_t> late_hosts{};
   std::uint64_t queues_made = 0;
+  // How long this relay's own cells queue.
+  std::function<Duration()> lag = [] { return Duration{}; };
 };
 
 // One registration at an introduction point: the host's circuit, and the clients that wait for it.
@@ -37,6 +39,10 @@ class IntroQueue {
  public:
   static constexpr std::size_t kMostWaiting = 4096;
   static constexpr Duration kLongestWait = 2500ms;
+  // A relay whose own cells queue for this long keeps only so many unpaid introductions waiting.
+  // With none, a full network would lose visits that have come most of the way.
+  static constexpr Duration kLagging = 200ms;
+  static constexpr std::size_t kMostWaitingInLag = 8;
   // How long the word of a host counts as proof that it is alive.
   static constexpr Duration kLively = 1s;
   // A circuit that has owed one answer for this long is no use, whatever else comes on it. Ending
@@ -96,6 +102,7 @@ class IntroQueue {
   void tell_gone(std::unique_ptr<Hop> client);
   Time too_early(Duration longest_wait) const;
   void shed();
+  void shed_for_lag();
   void shed_forwarded();
   std::size_t room(puzzle::Effort effort) const;
   std::size_t window() const;

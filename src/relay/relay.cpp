@@ -91,6 +91,7 @@ Relay::Relay(Loop& loop, const Options& options)
     const LateLinks& links = switchboard_.late_links();
     return links.lags() ? std::nullopt : std::optional(links.margin());
   });
+  intro_point_.heed_lag([this] { return links_.known_lag(); });
   links_.heed_marks([this](const NodeId& id) {
     const RelayInfo* relay = roster_->find(id);
     return relay != nullptr && !relay->up();

@@ -381,6 +381,44 @@ TEST_F(IntroPointTest, AStallOfThePointIsNotTheHostsLackOfRoom) {
   EXPECT_EQ(queued.replies(), "WU");
 }
 
+TEST_F(IntroPointTest, APointThatLagsAnswersAtOnceWhatItCannotPassOn) {
+  Duration lag{};
+  point_.heed_lag([&lag] { return lag; });
+  const End& host = enrol(0);
+  const End& passed_on = introduce(1);
+  const End& early = introduce(2);
+  for (std::size_t count = 1; count < IntroQueue::kMostWaitingInLag; ++count) introduce(2);
+  const End& queued = introduce(2);
+  EXPECT_EQ(queued.replies(), "W");
+
+  lag = IntroQueue::kLagging;
+  const End& newcomer = introduce(3);
+  EXPECT_EQ(queued.replies(), "WU");
+  ASSERT_EQ(newcomer.replies(), "U");
+  const auto reply = wire::decode<wire::IntroReply>(newcomer.heard.back());
+  EXPECT_TRUE(std::get<wire::IntroUnheard>(reply.value()).extensions.find(wire::HeldUp::kTag));
+
+  answer(host, wire::Verdict::kAccepted);
+  EXPECT_EQ(passed_on.replies(), "WA");
+  EXPECT_EQ(newcomer.replies(), "U");
+  EXPECT_EQ(early.replies(), "W");
+}
+
+TEST_F(IntroPointTest, APointThatLagsStillSaysBusyForAFullHostAndKeepsWhoeverHasPaid) {
+  const End& host = enrol();
+  const wire::PuzzleSeed seed = get_busy(host).seed;
+  for (std::size_t count = 0; count < 4 * IntroQueue::kMostWaitingInLag; ++count) {
+    introduce(1);
+    answer(host, wire::Verdict::kAccepted, wire::Load::kFull);
+  }
+  point_.heed_lag([] { return IntroQueue::kLagging; });
+  for (std::size_t count = 0; count <= IntroQueue::kMostWaitingInLag; ++count)
+    EXPECT_EQ(introduce(2).replies(), "W");
+  EXPECT_EQ(introduce(3).replies(), "B");
+  for (std::size_t count = 0; count <= IntroQueue::kMostWaitingInLag; ++count)
+    EXPECT_EQ(introduce(4 + count, solve(4 + count, seed, 1)).replies(), "W");
+}
+
 TEST_F(IntroPointTest, OneStallAfterAnotherDoesNotPutOffTheReply) {
   enrol();
   const End& client = introduce(1);
