@@ -115,7 +115,9 @@ class Blame:
         answer = flood["answer"]
         began_s = round(flood["start"] - self._timeline.origin)
         misses: Counter[str] = Counter()
+        stages: Counter[str] = Counter()
         for after_s, outcome, stage, guard, point, count in answer.get("misses", []):
+            stages[f"{outcome}, {stage}"] += count
             at_s = began_s + after_s
             way = f"guard {self._relay(guard, at_s)}"
             way += f", point {self._relay(point, at_s)}" if point else ""
@@ -124,7 +126,9 @@ class Blame:
         return {
             "machine": flood["machine"],
             "guards": {self._relay(guard): count for guard, count in guards.items()},
-            "missed": misses.total(),
+            "by_stage": stages,
+            "late_from_point": answer.get("late_from_point", 0),
+            "silent_at_point": answer.get("silent_at_point", 0),
             "misses": dict(misses.most_common(3 * LISTED)),
         }
 

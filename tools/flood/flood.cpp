@@ -276,10 +276,11 @@ void Flood::time_from_point(const Shot& shot, Outcome outcome) {
 
 void Flood::explain(const Shot& shot, Outcome outcome) {
   const bool is_sent = shot.introducer->has_left();
+  const std::string_view unsent = shot.introduction->has_left ? "repeat_unsent" : "unsent";
   const std::string_view stage = shot.accepted        ? "accepted"
                                  : shot.reached_point ? "held"
                                  : is_sent            ? "sent"
-                                                      : "unsent";
+                                                      : unsent;
   ledger_.explain({(shot.introduction->sent - began()) / 10s * 10, outcome, stage,
                    address_of(shot.guard), is_sent ? address_of(shot.target->point.relay) : ""});
 }

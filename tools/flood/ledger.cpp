@@ -35,6 +35,7 @@ void Ledger::close(Outcome outcome, bool paid, Duration wait) {
 
 void Ledger::time_from_point(Outcome outcome, Duration wait) {
   if (outcome == Outcome::kSilent) ++silent_at_point_;
+  if (wait > kLongestFromPoint) ++late_from_point_;
   longest_from_point_ = std::max(longest_from_point_, wait);
 }
 
@@ -68,6 +69,7 @@ Json Ledger::summary() const {
           {"answered_afterwards", answers_afterwards_},
           {"silent", count(Outcome::kSilent)},
           {"silent_at_point", silent_at_point_},
+          {"late_from_point", late_from_point_},
           {"unsent", unsent_},
           {"repeats_refused_by_guards", refused_repeats_},
           {"longest_from_point_s", in_seconds(longest_from_point_)},

@@ -37,6 +37,7 @@ class Ledger {
  public:
   static constexpr Duration kLongestWait = 10s;
   static constexpr Duration kLatestRefusal = 9s;
+  static constexpr Duration kLongestFromPoint = 9500ms;
 
   void open(unsigned effort);
   // A try at that point ended so, and another gives the introduction its outcome.
@@ -83,6 +84,7 @@ class Ledger {
   std::uint64_t sent_ = 0;
   std::uint64_t surplus_ = 0;
   std::uint64_t silent_at_point_ = 0;
+  std::uint64_t late_from_point_ = 0;
   std::uint64_t unsent_ = 0;
   std::uint64_t answers_afterwards_ = 0;
   std::uint64_t refused_repeats_ = 0;

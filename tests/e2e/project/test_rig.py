@@ -154,6 +154,7 @@ def test_an_introduction_with_no_answer_is_laid_at_its_guard():
     answer = {"circuits_by_guard": {"10.0.0.2:1": 40}, "misses": misses}
     event = {"kind": "flood", "machine": 10, "start": 0, "answer": answer}
     (flood,) = blame_of([], event)["floods"]
+    assert flood["by_stage"] == {"silent, unsent": 9} and not flood["late_from_point"]
     assert flood["guards"] == {"relay-2 on 2": 40}
     assert flood["misses"] == {"from 0 s: silent, unsent, guard relay-2 on 2 (full)": 9}
 
