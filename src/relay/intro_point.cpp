@@ -55,8 +55,8 @@ void IntroPoint::enrol(ByteSpan message, std::unique_ptr<Hop> host, Duration rou
   if (registration == nullptr || registration->credit > wire::kMostCredit) return;
 
   const wire::IntroToken token = wire::intro_token(self_, registration->secret);
-  drop(token);
-  if (queues_.size() >= kMostRegistrations) return;
+  const auto earlier = queues_.find(token);
+  if (earlier == queues_.end() && queues_.size() >= kMostRegistrations) return;
   auto queue = std::make_unique<IntroQueue>(commons_, std::move(host), registration->credit);
   queue->note_round_trip(round_trip);
   queue->on_over = [this, token] { drop(token); };
@@ -64,6 +64,8 @@ void IntroPoint::enrol(ByteSpan message, std::unique_ptr<Hop> host, Duration rou
     leases_.watch(token, std::move(client));
   };
   queue->on_heard = [this, token] { leases_.note_return(token); };
+  if (earlier != queues_.end()) queue->take_over(*earlier->second);
+  drop(token);
   queues_.emplace(token, std::move(queue));
   leases_.note_return(token);
 }

@@ -109,13 +109,38 @@ void IntroQueue::tell_gone(std::unique_ptr<Hop> client) {
   if (client && withdrawn_) on_missed(client);
 }
 
+std::uint64_t IntroQueue::admit(Caller caller) {
+  const std::uint64_t serial = next_serial_++;
+  when_left(*caller.hop, [this, serial] { take(serial); });
+  waiting_.emplace(serial, std::move(caller));
+  ++commons_.waiting;
+  return serial;
+}
+
+void IntroQueue::take_over(IntroQueue& earlier) {
+  const Time stale = commons_.scheduler.now() - kLongestWait;
+  std::vector<Caller> callers;
+  for (auto& [number, caller] : earlier.forwarded_) {
+    if (!caller.hop || caller.arrived <= stale) continue;
+    caller.has_left = true;
+    callers.push_back(std::move(caller));
+  }
+  while (!earlier.waiting_.empty() && earlier.waiting_.rbegin()->second.arrived > stale)
+    callers.push_back(earlier.take(earlier.waiting_.rbegin()->first));
+  std::ranges::stable_sort(callers, {}, &Caller::arrived);
+  for (Caller& caller : callers) {
+    const puzzle::Effort effort = caller.effort;
+    caller.since = caller.arrived;
+    enqueue(admit(std::move(caller)), effort);
+  }
+  plan_tick();
+}
+
 void IntroQueue::introduce(wire::Introduce introduction, std::unique_ptr<Hop> client) {
   if (presence_ != Presence::kHeard) return tell_unheard(std::move(client));
-  const std::uint64_t serial = next_serial_++;
-  when_left(*client, [this, serial] { take(serial); });
   const Time now = commons_.scheduler.now();
-  waiting_.emplace(serial, Caller{std::move(client), std::move(introduction.sealed), 0, now, now});
-  ++commons_.waiting;
+  const std::uint64_t serial =
+      admit({std::move(client), std::move(introduction.sealed), 0, now, now});
   arrival_rate_.count(now);
 
   if (!introduction.work || !verify(serial, introduction.token, *introduction.work)) {
@@ -212,7 +237,7 @@ void IntroQueue::turn_away(Caller caller, bool overdue) {
   if (is_heard()) {
     if (turned_away_ < UINT16_MAX) ++turned_away_;
     wire::IntroBusy busy = price_.turn_away(caller.effort);
-    busy.overdue = overdue;
+    busy.overdue = overdue || caller.has_left;
     tell(caller.hop, busy);
   } else {
     tell_unheard(std::move(caller.hop));
@@ -291,6 +316,7 @@ void IntroQueue::shed_forwarded() {
   const Time stale = too_early(wire::kHostOverdue);
   for (auto& [number, caller] : forwarded_) {
     if (caller.arrived > stale || !caller.hop) continue;
+    caller.sealed = Bytes();
     give_up_on({.hop = std::move(caller.hop), .effort = caller.effort}, overflows(), true);
   }
 }
@@ -311,10 +337,13 @@ void IntroQueue::forward() {
     Caller caller = take(ranks_.begin()->second);
     const std::uint32_t number = next_number_++;
     const Duration waited = std::min(forwarded_at_ - caller.arrived, wire::kLongestIntroduction);
-    batch.forwarded.push_back({caller.effort, static_cast<std::uint16_t>(waited / 1ms),
-                               std::exchange(caller.sealed, {})});
+    batch.forwarded.push_back(
+        {caller.effort, static_cast<std::uint16_t>(waited / 1ms), caller.sealed});
     caller.since = forwarded_at_;
-    when_left(*caller.hop, [this, number] { forwarded_[number].hop.reset(); });
+    when_left(*caller.hop, [this, number] {
+      forwarded_[number].sealed = Bytes();
+      forwarded_[number].hop.reset();
+    });
     forwarded_.emplace(number, std::move(caller));
     if (count == 0 || batch.forwarded.size() == kMostInMessage) {
       host_->send(wire::encode<wire::ToHost>(batch));
@@ -430,6 +459,7 @@ bool IntroQueue::settle(const wire::Answer& answer) {
       commons_.scheduler, std::move(caller.hop),
       std::min(wait, caller.arrived + wire::kLongestIntroduction - heard_));
   caller.since = heard_;
+  caller.sealed = Bytes();
   when_left(*caller.hop, [this, number = answer.number] {
     accepted_.erase(number);
     plan_tick();

@@ -61,6 +61,9 @@ class IntroQueue {
   bool is_free() const;
   const std::optional<std::uint64_t>& revision() const { return revision_; }
   IntroLeases::Parting parting() const;
+  // The host has registered again. The clients of its earlier circuit that can still wait are
+  // served by this one, even if their hellos have left: the host knows a hello that it has had.
+  void take_over(IntroQueue& earlier);
   // Every client that is still owed an outcome, which the caller must then give.
   std::vector<std::unique_ptr<Hop>> take_clients();
 
@@ -80,6 +83,8 @@ class IntroQueue {
     Time arrived;
     // When it reached its present stage.
     Time since;
+    // Its hello has left by an earlier circuit, so the host may yet join it.
+    bool has_left = false;
   };
   enum class Presence : std::uint8_t {
     kHeard,
@@ -92,6 +97,8 @@ class IntroQueue {
   using Rank = std::pair<int, std::uint64_t>;
   static Rank rank(puzzle::Effort effort, std::uint64_t serial) { return {-effort, serial}; }
 
+  // Gives its serial.
+  std::uint64_t admit(Caller caller);
   [[nodiscard]] bool verify(std::uint64_t serial, const wire::IntroToken& token,
                             const wire::Work& work);
   void enqueue(std::uint64_t serial, puzzle::Effort effort);

@@ -242,6 +242,36 @@ TEST_F(IntroPointTest, AVisitorWhoSoonLeavesIsNotToldThatItWasAccepted) {
   EXPECT_EQ(stays.replies(), "WA");
 }
 
+TEST_F(IntroPointTest, AHostsNewCircuitGetsTheHellosThatWaitedOnItsOldOne) {
+  enrol(1);
+  const End& stale = introduce(1);
+  clock_.advance(IntroQueue::kLongestWait);
+  const End& sent = introduce(2);
+  introduce(3).hop->on_closed();
+  const End& waiting = introduce(4);
+  const End& host = enrol(3);
+  clock_.advance(10ms);
+  EXPECT_EQ(stale.replies(), "WUK");
+  EXPECT_EQ(forwarded(host), (std::vector<std::pair<int, int>>{{2, 0}, {4, 0}}));
+
+  answer(host, wire::Verdict::kBusy);
+  answer(host, wire::Verdict::kAccepted);
+  // The host may have had it by the old circuit, and may join it yet.
+  EXPECT_TRUE(sent.busy().overdue);
+  EXPECT_EQ(sent.replies(), "WB");
+  EXPECT_EQ(waiting.replies(), "WA");
+}
+
+TEST_F(IntroPointTest, AHelloHasItsOutcomeInTimeHoweverOftenItsHostRegisters) {
+  enrol();
+  const End& client = introduce(1);
+  for (Duration passed{}; passed < wire::kLongestIntroduction - 500ms; passed += 500ms) {
+    clock_.advance(495ms);
+    enrol();
+  }
+  EXPECT_EQ(client.replies(), "WUK");
+}
+
 TEST_F(IntroPointTest, ForwardsOnlyAgainstCreditAndSkipsThoseWhoLeft) {
   const End& host = enrol();
   introduce(1);
@@ -492,9 +522,10 @@ TEST_F(IntroPointTest, ANewCircuitTakesOverARegistration) {
   const End& stranded = introduce(1);
   const End& host = enrol();
   EXPECT_EQ(old_host.hop, nullptr);
-  EXPECT_EQ(stranded.replies(), "WUK");
   introduce(2);
-  EXPECT_EQ(forwarded(host).size(), 1U);
+  answer(host, wire::Verdict::kAccepted);
+  EXPECT_EQ(stranded.replies(), "WA");
+  EXPECT_EQ(forwarded(host).size(), 2U);
 }
 
 TEST_F(IntroPointTest, AnIllegalMessageClosesOnlyThatCircuit) {
