@@ -140,7 +140,7 @@ void Contact::met(Meeting& meeting) {
   home_ = own_part(descriptor, instance_);
   client_key_ = meeting.client_key;
   note_instances(descriptor);
-  keys_.follow(descriptor, instance_);
+  keys_.follow(descriptor, instance_, visit_->take_lookup());
   tunnel_ = visits_.open_session(visitor_.service, meeting);
   tunnel_->on_idle = [this] {
     second_visit_.reset();

@@ -36,21 +36,15 @@ Introducer::Introducer(Origin& origin, PuzzleQueue& puzzles, Request request)
       colour_(other(colour_of(request_.service))),
       circuits_(request_.circuits ? request_.circuits
                                   : std::make_shared<VisitCircuits>(origin, colour_)),
-      rendezvous_(circuits_->rendezvous()),
+      shared_(request_.beside ? std::move(request_.beside)
+                              : std::make_shared<Shared>(MeetingPlace{circuits_->rendezvous()})),
       pause_(origin.loop()) {
   if (!rendezvous_.circuit) {
     pause_.start(0s, [this] { fail(Setback::kRendezvous); });
     return;
   }
-  rendezvous_.circuit->on_message = [this](ByteSpan greeting) { meet(greeting); };
-  rendezvous_.circuit->on_closed = [this] {
-    circuits_->lost_rendezvous(*rendezvous_.circuit);
-    taken_.reset();
-    fail(Setback::kRendezvous);
-  };
-  rendezvous_.circuit->on_late = [this](std::size_t /*position*/) {
-    if (!rendezvous_.circuit->built()) on_late(Late::kOwnPath);
-  };
+  shared_->attempts.push_back(this);
+  watch_rendezvous();
   if (request_.passenger) {
     ride();
     return;
@@ -70,15 +64,52 @@ Introducer::Introducer(Origin& origin, PuzzleQueue& puzzles, Request request)
   }
 }
 
+void Introducer::watch_rendezvous() {
+  rendezvous_.circuit->on_message = [this](ByteSpan greeting) { meet(greeting); };
+  rendezvous_.circuit->on_closed = [this] {
+    circuits_->lost_rendezvous(*rendezvous_.circuit);
+    lose_rendezvous();
+  };
+  rendezvous_.circuit->on_late = [this](std::size_t /*position*/) {
+    if (!rendezvous_.circuit->built()) on_late(Late::kOwnPath);
+  };
+}
+
+std::shared_ptr<Introducer::Shared> Introducer::share() const {
+  const bool waits = stage_ == Stage::kSent || stage_ == Stage::kWaiting;
+  const bool has_room = shared_->place.hellos.size() < MeetingPlace::kMostHellos;
+  return waits && has_room && !request_.passenger && rendezvous_.circuit->built() ? shared_
+                                                                                  : nullptr;
+}
+
+void Introducer::lose_rendezvous() {
+  rendezvous_.circuit.reset();
+  for (Introducer* other : std::exchange(shared_->attempts, {})) {
+    if (other == this) continue;
+    other->close();
+    other->pause_.start(0s, [other] { other->fail(Setback::kRendezvous); });
+  }
+  fail(Setback::kRendezvous);
+}
+
+// The last to leave closes it.
+void Introducer::leave_rendezvous() {
+  if (std::erase(shared_->attempts, this) == 0 || !rendezvous_.circuit) return;
+  if (!shared_->attempts.empty()) return shared_->attempts.front()->watch_rendezvous();
+  if (const auto late_joins = request_.late_joins.lock())
+    late_joins->keep(shared_->place, request_.client_key);
+  rendezvous_.circuit.reset();
+}
+
 void Introducer::ride() {
   const auto blur =
       std::chrono::floor<std::chrono::milliseconds>(origin_.random().between(0s, kMostBlur));
-  handshake_ = ClientHandshake::start_blind(
+  hello_.handshake = ClientHandshake::start_blind(
       {request_.service, request_.point.token.bytes},
       {rendezvous_.relay, rendezvous_.cookie, request_.port, std::nullopt, std::nullopt,
        wire::minute_of(origin_.roster().now() + blur), rendezvous_.key});
   stage_ = Stage::kSent;
-  request_.passenger->sealed = handshake_->message();
+  request_.passenger->sealed = hello_.handshake->message();
   request_.passenger->on_arrived =
       lifetime_.guard([this](ByteSpan reply, std::unique_ptr<Circuit> circuit) {
         if (stage_ != Stage::kSent) return;
@@ -98,7 +129,7 @@ bool Introducer::board(const Fetched& descriptor) {
   if (!key || stage_ == Stage::kQuiet || descriptor.period != request_.period ||
       descriptor.is_private)
     return false;
-  handshake_->expect(*key);
+  hello_.handshake->expect(*key);
   if (const auto offered = std::exchange(early_key_, std::nullopt)) send_early(*offered);
   return stage_ != Stage::kSent;
 }
@@ -106,19 +137,19 @@ bool Introducer::board(const Fetched& descriptor) {
 // Every try has a new handshake: the service would take the same one again for a replay.
 bool Introducer::seal() {
   keeper_.reset();
-  handshake_ = ClientHandshake::start(
+  hello_.handshake = ClientHandshake::start(
       {request_.service, request_.point.token.bytes}, request_.point.key,
       {rendezvous_.relay, rendezvous_.cookie, request_.port, request_.resume,
        request_.early ? request_.early->claim() : std::nullopt, request_.period, rendezvous_.key},
       request_.client_key ? &*request_.client_key : nullptr);
-  if (!handshake_) pause_.start(0s, [this] { fail(Setback::kDeclined); });
-  return handshake_.has_value();
+  if (!hello_.handshake) pause_.start(0s, [this] { fail(Setback::kDeclined); });
+  return hello_.handshake.has_value();
 }
 
 void Introducer::retry(const wire::IntroBusy& busy) {
   if (!seal() || !rendezvous_.circuit) return;
   const Digest challenge =
-      wire::intro_challenge(request_.point.token, busy.seed, handshake_->message());
+      wire::intro_challenge(request_.point.token, busy.seed, hello_.handshake->message());
   const auto solved = [this, seed = busy.seed,
                        not_before = origin_.loop().now() +
                                     busy.retry_after](const puzzle::Solution& solution) {
@@ -132,7 +163,7 @@ void Introducer::retry(const wire::IntroBusy& busy) {
 }
 
 void Introducer::send(const std::optional<wire::Work>& work) {
-  const wire::Introduce introduce{request_.point.token, work, handshake_->message()};
+  const wire::Introduce introduce{request_.point.token, work, hello_.handshake->message()};
   stage_ = Stage::kSent;
   left_ = false;
   listen(circuits_->connect(request_.point.relay,
@@ -163,7 +194,7 @@ void Introducer::hear(ByteSpan message) {
   std::visit(Overloaded{[&](const wire::IntroWaiting& waiting) {
                           if (stage_ != Stage::kSent) return lose_point();
                           stage_ = Stage::kWaiting;
-                          taken_ = origin_.loop().now();
+                          hello_.taken = origin_.loop().now();
                           crowded_ = waiting.crowded;
                           early_key_ = waiting.early_key;
                           if (early_key_ && !request_.passenger) send_early(*early_key_);
@@ -180,7 +211,7 @@ void Introducer::hear(ByteSpan message) {
                         },
                         [&](const wire::IntroGone& gone) {
                           if (!undecided) return lose_point();
-                          taken_.reset();
+                          hello_.taken.reset();
                           miss_host(setback_of(gone));
                         },
                         [&](const wire::IntroUnheard& unheard) {
@@ -195,8 +226,8 @@ void Introducer::hear(ByteSpan message) {
 
 void Introducer::send_early(const wire::EarlyKey& key) {
   if (!request_.early || !rendezvous_.circuit->built()) return;
-  const auto message = request_.passenger ? request_.early->seal_blind(*handshake_, key)
-                                          : request_.early->seal(*handshake_, key);
+  const auto message = request_.passenger ? request_.early->seal_blind(*hello_.handshake, key)
+                                          : request_.early->seal(*hello_.handshake, key);
   if (!message) return;
   keeper_ = key.keeper;
   rendezvous_.circuit->send(*message);
@@ -208,13 +239,14 @@ void Introducer::hear_busy(const wire::IntroBusy& busy) {
     return on_refused({.reason = wire::Refusal::Reason::kBusy});
   }
   stage_ = Stage::kQuiet;
-  taken_.reset();
+  hello_.taken.reset();
   to_point_.reset();
   on_busy(busy);
 }
 
 void Introducer::hear_refusal(ByteSpan sealed) {
-  const auto refusal = stage_ == Stage::kAccepted ? handshake_->read_refusal(sealed) : std::nullopt;
+  const auto refusal =
+      stage_ == Stage::kAccepted ? hello_.handshake->read_refusal(sealed) : std::nullopt;
   if (!refusal) return fail(Setback::kUnreachable);
   close();
   // The other reasons can follow a join, and a seat can forge the refusal of a blind hello.
@@ -226,7 +258,8 @@ void Introducer::hear_refusal(ByteSpan sealed) {
 }
 
 void Introducer::miss_host(Setback setback) {
-  if (stage_ == Stage::kSent && !request_.passenger) circuits_->keep(std::move(rendezvous_));
+  if (stage_ == Stage::kSent && !request_.passenger && shared_->place.hellos.size() == 1)
+    circuits_->keep(std::move(rendezvous_));
   auto kept = std::move(to_point_);
   close();
   to_point_ = std::move(kept);
@@ -272,9 +305,8 @@ bool Introducer::fits_early_data(const wire::Greeting& greeting) const {
 }
 
 void Introducer::meet(ByteSpan greeting) {
-  taken_.reset();
-  auto established = handshake_ ? handshake_->finish(greeting) : std::nullopt;
-  if (!established || !fits_early_data(established->greeting)) return fail(Setback::kRendezvous);
+  auto established = shared_->place.finish(greeting);
+  if (!established || !fits_early_data(established->greeting)) return lose_rendezvous();
   rendezvous_.circuit->on_late = nullptr;
   Meeting meeting{std::move(rendezvous_.circuit), std::move(*established), request_.client_key};
   close();
@@ -299,12 +331,8 @@ void Introducer::close() {
   puzzle_.reset();
   pause_.stop();
   to_point_.reset();
-  const auto late_joins = request_.late_joins.lock();
-  if (const auto taken = std::exchange(taken_, std::nullopt); taken && late_joins) {
-    late_joins->keep(std::move(rendezvous_.circuit), *std::exchange(handshake_, std::nullopt),
-                     request_.client_key, *taken);
-  }
-  rendezvous_.circuit.reset();
+  rendezvous_due_.stop();
+  leave_rendezvous();
 }
 
 void Introducer::fail(Setback setback) {

@@ -13,6 +13,12 @@ namespace lh {
 // An Attempt on real circuits. It starts at once, and has no time limit of its own.
 class Introducer final : public Attempt {
  public:
+  // A rendezvous, and the attempts that wait at it.
+  struct Shared {
+    MeetingPlace place;
+    std::list<Introducer*> attempts;
+  };
+
   struct Request {
     ServiceKey service;
     ListedPoint point;
@@ -32,6 +38,8 @@ class Introducer final : public Attempt {
     std::shared_ptr<Passenger> passenger;
     // Takes the rendezvous if this ends while the host may yet join it.
     std::weak_ptr<LateJoins> late_joins;
+    // From another attempt's `share`, at the same instance. If null, this has its own rendezvous.
+    std::shared_ptr<Shared> beside;
   };
 
   Introducer(Origin& origin, PuzzleQueue& puzzles, Request request);
@@ -42,6 +50,8 @@ class Introducer final : public Attempt {
   Duration handicap() const override;
   void suspect() override;
 
+  // Null unless its rendezvous has answered, and another hello may name it.
+  std::shared_ptr<Shared> share() const;
   // Whether its newest hello has left for the point, whatever has become of it since.
   bool has_left() const {
     return left_ || (to_point_ && (to_point_->built() || to_point_->awaits_last_reply()));
@@ -51,6 +61,9 @@ class Introducer final : public Attempt {
   // The only replies that are legal in each stage are those that `hear` lets through.
   enum class Stage : std::uint8_t { kSent, kWaiting, kAccepted, kQuiet };
 
+  void watch_rendezvous();
+  void lose_rendezvous();
+  void leave_rendezvous();
   void ride();
   bool seal();
   void send(const std::optional<wire::Work>& work);
@@ -73,12 +86,11 @@ class Introducer final : public Attempt {
   Request request_;
   Colour colour_;
   const std::shared_ptr<VisitCircuits> circuits_;
-  VisitCircuits::Rendezvous rendezvous_;
-  std::optional<ClientHandshake> handshake_;
+  const std::shared_ptr<Shared> shared_;
+  VisitCircuits::Rendezvous& rendezvous_ = shared_->place.rendezvous;
+  MeetingPlace::Hello& hello_ = shared_->place.hellos.emplace_back();
   std::unique_ptr<Circuit> to_point_;
   Stage stage_ = Stage::kQuiet;
-  // Since when a point or the host has had the hello, unless no join can come of that.
-  std::optional<Time> taken_;
   bool left_ = false;
   bool crowded_ = false;
   bool lapsed_ = false;

@@ -15,6 +15,8 @@ constexpr Duration kFirstPause = 500ms;
 constexpr Duration kLongestPause = 30s;
 // For a host that is first challenged when its key is about to expire, or already has.
 constexpr Duration kTimeToProve = 20s;
+// A third seat has been asked by the time of a meeting, and its answer is on the way.
+constexpr double kRoundTripsOfGrace = 2;
 static_assert(kAskAfter + kSpread + kTimeToProve < KeyWatch::kLife);
 
 }  // namespace
@@ -25,7 +27,8 @@ bool HostKey::supersedes(const HostKey& other) const {
   return signer != other.signer && generation_of(signer) >= generation_of(other.signer);
 }
 
-void KeyWatch::follow(const Fetched& descriptor, std::optional<InstanceId> instance) {
+void KeyWatch::follow(const Fetched& descriptor, std::optional<InstanceId> instance,
+                      std::unique_ptr<VisitPort> unfinished) {
   if (!key_ || key_->signer != descriptor.signer) {
     port_.reset();
     next_.stop();
@@ -35,7 +38,30 @@ void KeyWatch::follow(const Fetched& descriptor, std::optional<InstanceId> insta
   key_ = HostKey::of(descriptor);
   instance_ = instance;
   confirmed_at_ = std::max(confirmed_at_, descriptor.seconded);
-  wake();
+  if (!unfinished || port_ || confirmed() || !finish_lookup(std::move(unfinished))) wake();
+}
+
+// A lookup of its own follows only if that one does not soon bring a second seat's word.
+bool KeyWatch::finish_lookup(std::unique_ptr<VisitPort> unfinished) {
+  const auto go_on = [this] {
+    unfinished_.reset();
+    if (!port_ && failures_ == 0) next_.stop();
+    wake();
+  };
+  const auto take_hint = [this, go_on](const Fetched& hint) {
+    consider(hint);
+    if (superseded_ || !hint.seconded || hint.signer != key_->signer) return;
+    confirmed_at_ = std::max(confirmed_at_, hint.seconded);
+    failures_ = 0;
+    port_.reset();
+    go_on();
+    on_change();
+  };
+  if (!unfinished->hand_over(take_hint, [go_on](LookupResult::Outcome /*outcome*/) { go_on(); }))
+    return false;
+  unfinished_ = std::move(unfinished);
+  next_.start(unfinished_->measured_patience(kRoundTripsOfGrace), [this] { begin(); });
+  return true;
 }
 
 void KeyWatch::consider(const Fetched& found) {
@@ -59,7 +85,7 @@ bool KeyWatch::confirmed() const {
 }
 
 void KeyWatch::wake() {
-  if (!key_ || superseded_ || port_) return;
+  if (!key_ || superseded_ || port_ || (unfinished_ && next_.running())) return;
   if (!confirmed()) return begin();
   if (next_.running()) return;
   next_.start_at(*confirmed_at_ + kAskAfter, [this] {
@@ -134,6 +160,7 @@ void KeyWatch::rest() {
 }
 
 void KeyWatch::renew() {
+  unfinished_.reset();
   failures_ = 0;
   confirmed_at_ = std::max(confirmed_at_, std::optional(asked_at_));
   on_change();
@@ -141,6 +168,7 @@ void KeyWatch::renew() {
 
 void KeyWatch::end() {
   superseded_ = true;
+  unfinished_.reset();
   port_.reset();
   next_.stop();
   on_change();

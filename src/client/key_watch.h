@@ -46,7 +46,9 @@ class KeyWatch {
   Callback<> on_change;
 
   // The descriptor in use, and the instance once it has been met.
-  void follow(const Fetched& descriptor, std::optional<InstanceId> instance);
+  // See Visit::take_lookup for `unfinished`, which is a step ahead of any new lookup.
+  void follow(const Fetched& descriptor, std::optional<InstanceId> instance,
+              std::unique_ptr<VisitPort> unfinished = nullptr);
   // A descriptor that any lookup has found.
   void consider(const Fetched& found);
   bool awaits_proof(Period period) const;
@@ -67,6 +69,7 @@ class KeyWatch {
   bool superseded() const { return superseded_; }
 
  private:
+  bool finish_lookup(std::unique_ptr<VisitPort> unfinished);
   void begin();
   void challenge();
   void ask(std::optional<Period> period);
@@ -91,6 +94,8 @@ class KeyWatch {
   // While it asks, and the period of the descriptor that two directories have shown.
   std::unique_ptr<VisitPort> port_;
   std::optional<Period> shown_;
+  // The visit's own lookup, until the key is confirmed.
+  std::unique_ptr<VisitPort> unfinished_;
   Timer next_;
 };
 

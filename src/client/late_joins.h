@@ -3,6 +3,7 @@
 #include <list>
 
 #include "client/attempt.h"
+#include "client/meeting_place.h"
 
 namespace lh {
 
@@ -15,20 +16,17 @@ class LateJoins {
 
   explicit LateJoins(Scheduler& scheduler) : scheduler_(scheduler) {}
 
-  // `hello_left` is when a point took the hello. If there is no room, the older ones stay, since
-  // the host will come to them first.
-  void keep(std::unique_ptr<Circuit> rendezvous, ClientHandshake handshake,
-            const std::optional<DhKey>& client_key, Time hello_left);
+  // It takes the circuit if a hello may yet be joined. If there is no room, the older ones stay,
+  // since the host will come to them first.
+  void keep(MeetingPlace& place, const std::optional<DhKey>& client_key);
 
   // It may destroy this.
   Callback<Meeting&> on_met;
 
  private:
   struct Waiting {
-    Waiting(Scheduler& scheduler, ClientHandshake sent)
-        : handshake(std::move(sent)), expiry(scheduler) {}
-    std::unique_ptr<Circuit> circuit;
-    ClientHandshake handshake;
+    explicit Waiting(Scheduler& scheduler) : expiry(scheduler) {}
+    MeetingPlace place;
     std::optional<DhKey> client_key;
     Timer expiry;
   };

@@ -125,8 +125,11 @@ void Visit::meet(Meeting& meeting, const InstanceId& instance) {
   met_ = instance;
   progress_.met = elapsed();
   if (!progress_.introduced) progress_.introduced = progress_.met;
+  if (looking_ == Looking::kForSecondSeat) unfinished_ = std::move(port_);
   stop();
+  const auto alive = lifetime_.watch();
   on_met(meeting);
+  if (!alive.expired()) unfinished_.reset();
 }
 
 void Visit::look_up(bool quorum) {
@@ -268,7 +271,9 @@ void Visit::launch() {
   evidence_.last_attempt = scheduler_.now();
   Try& entry = tries_.emplace_back(scheduler_, *points_.best(scheduler_.now(), busy_.has_value()));
   points_.take(entry.point);
-  entry.attempt = port_->introduce(entry.point, *descriptor_);
+  entry.attempt = held_up_ != nullptr && held_up_->instance == entry.instance
+                      ? port_->introduce_beside(*held_up_->attempt, entry.point, *descriptor_)
+                      : port_->introduce(entry.point, *descriptor_);
   watch(entry);
   await_point(entry);
 }
@@ -473,8 +478,10 @@ void Visit::heed_signal(Try& entry, Attempt::Late late) {
   entry.late = entry.suspected = true;
   entry.due = now;
   auto live = std::ranges::count_if(tries_, [now](const Try& other) { return other.due > now; });
+  held_up_ = &entry;
   while (live++ < kAttemptsAfterSignal && points_.best(now, true) && step_.hedge_now() > 0) {
   }
+  held_up_ = nullptr;
   plan();
 }
 

@@ -52,8 +52,17 @@ class VisitPort {
   // seats show, and then ends with kNoQuorum.
   virtual void look_up(bool quorum, std::function<void(const Fetched&)> on_hint,
                        std::function<void(LookupResult::Outcome)> on_done) = 0;
+  // The visit is over, and the lookup that is under way goes on for these. False if it may not.
+  virtual bool hand_over(std::function<void(const Fetched&)> on_hint,
+                         std::function<void(LookupResult::Outcome)> on_done) = 0;
   virtual std::unique_ptr<Attempt> introduce(const ListedPoint& point,
                                              const Fetched& listed_in) = 0;
+  // The same, but it may wait at the rendezvous of an attempt whose hello is held up.
+  virtual std::unique_ptr<Attempt> introduce_beside(const Attempt& /*held_up*/,
+                                                    const ListedPoint& point,
+                                                    const Fetched& listed_in) {
+    return introduce(point, listed_in);
+  }
 };
 
 // From an address to a meeting with its service: see docs/protocol/visit.md. It starts by itself,
@@ -121,6 +130,8 @@ class Visit {
   const std::optional<Fetched>& descriptor() const { return descriptor_; }
   // The one that it met.
   const InstanceId& instance() const { return met_; }
+  // Inside `on_met`: its port, if its first lookup still waits for a second seat.
+  std::unique_ptr<VisitPort> take_lookup() { return std::move(unfinished_); }
 
  private:
   // In link round trips from sending: the point's first reply, and the service's greeting.
@@ -190,6 +201,7 @@ class Visit {
   Scheduler& scheduler_;
   Random& random_;
   std::unique_ptr<VisitPort> port_;
+  std::unique_ptr<VisitPort> unfinished_;
   const Aim aim_;
   // Part of it is brought up to date only by `evidence()`.
   Evidence evidence_;
@@ -212,6 +224,8 @@ class Visit {
   bool awaits_ride_ = false;
   Points points_;
   std::list<Try> tries_;
+  // While hedges start for a try whose point or host is late.
+  const Try* held_up_ = nullptr;
   // Failed attempts and rounds of hedges.
   int setbacks_ = 0;
   // How often it has left a busy instance for another.

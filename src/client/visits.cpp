@@ -153,6 +153,53 @@ class Visits::Port final : public VisitPort {
                                .period = period_},
                               std::bind_front(&VisitCircuits::lookup_stem, request_.circuits),
                               std::move(passenger_));
+    listen(std::move(on_hint), std::move(on_done));
+  }
+
+  // Its middle sees how long a lookup lasts.
+  bool hand_over(std::function<void(const Fetched&)> on_hint,
+                 std::function<void(LookupResult::Outcome)> on_done) override {
+    if (!lookup_ || !has_fixes2()) return false;
+    on_turned_back = nullptr;
+    listen(std::move(on_hint), std::move(on_done));
+    return true;
+  }
+
+  std::unique_ptr<Attempt> introduce(const ListedPoint& point, const Fetched& listed_in) override {
+    return start_attempt(point, listed_in, nullptr);
+  }
+
+  // The host sees that two hellos name one rendezvous.
+  std::unique_ptr<Attempt> introduce_beside(const Attempt& held_up, const ListedPoint& point,
+                                            const Fetched& listed_in) override {
+    if (!has_fixes2()) return introduce(point, listed_in);
+    return start_attempt(point, listed_in, dynamic_cast<const Introducer&>(held_up).share());
+  }
+
+ private:
+  Colour colour() const { return other(colour_of(visitor_.service)); }
+
+  bool has_fixes2() const { return visits_.origin_.roster().has_started(Capability::kFixes2); }
+
+  std::unique_ptr<Attempt> start_attempt(const ListedPoint& point, const Fetched& listed_in,
+                                         std::shared_ptr<Introducer::Shared> beside) {
+    ++visits_.attempts_;
+    Introducer::Request request = request_;
+    request.point = point;
+    request.period = listed_in.period;
+    request.beside = std::move(beside);
+    // A host takes no hello that names a period which is over.
+    if (home_ && !visits_.unexpired(&listed_in)) {
+      const RosterView& view = visits_.origin_.roster();
+      request.period = view->calendar().period_at(view.now());
+    }
+    // The service may have been opened to all since the key was made.
+    if (!listed_in.is_private) request.client_key.reset();
+    return std::make_unique<Introducer>(visits_.origin_, visits_.puzzles_, std::move(request));
+  }
+
+  void listen(std::function<void(const Fetched&)> on_hint,
+              std::function<void(LookupResult::Outcome)> on_done) {
     const auto take = [this, on_hint = std::move(on_hint)](const Fetched& found) {
       const Fetched hint = unless_superseded(found);
       remember(hint);
@@ -168,24 +215,6 @@ class Visits::Port final : public VisitPort {
       on_done(result.later_unknown ? LookupResult::Outcome::kNoQuorum : result.outcome);
     };
   }
-
-  std::unique_ptr<Attempt> introduce(const ListedPoint& point, const Fetched& listed_in) override {
-    ++visits_.attempts_;
-    Introducer::Request request = request_;
-    request.point = point;
-    request.period = listed_in.period;
-    // A host takes no hello that names a period which is over.
-    if (home_ && !visits_.unexpired(&listed_in)) {
-      const RosterView& view = visits_.origin_.roster();
-      request.period = view->calendar().period_at(view.now());
-    }
-    // The service may have been opened to all since the key was made.
-    if (!listed_in.is_private) request.client_key.reset();
-    return std::make_unique<Introducer>(visits_.origin_, visits_.puzzles_, std::move(request));
-  }
-
- private:
-  Colour colour() const { return other(colour_of(visitor_.service)); }
 
   std::optional<DhKey> key_at_hand() const {
     Secret own;

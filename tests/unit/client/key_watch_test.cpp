@@ -92,6 +92,55 @@ TEST_F(KeyWatchTest, AMeetingThatOutranItsSecondSeatCostsNoQuorum) {
   EXPECT_EQ(std::tuple(network.lookups, network.quorums), std::tuple(1, 0));
 }
 
+struct UnfinishedLookup : KeyWatchTest {
+  UnfinishedLookup() { publish(present, 62, kMet); }
+
+  // The second seat answers just after the meeting, if it has anything to show.
+  void meet(const std::optional<Fetched>& second_seat_shows) {
+    network.second_seat_shows = second_seat_shows;
+    network.wait_for_second_seat = 10s;
+    auto unfinished = network.port();
+    unfinished->look_up(
+        false, [](const Fetched&) {}, [](LookupResult::Outcome) {});
+    Fetched hint = published.at(present);
+    hint.seconded.reset();
+    watch.follow(hint, kMet, std::move(unfinished));
+    run(MockNetwork::kLink);
+  }
+};
+
+TEST_F(UnfinishedLookup, ItsSecondSeatConfirmsTheKeyAndNoOtherLookupFollows) {
+  meet(published.at(present));
+  EXPECT_TRUE(watch.confirmed());
+  run(50s);
+  EXPECT_EQ(network.lookups, 1);
+  run(KeyWatch::kLife);
+  EXPECT_TRUE(watch.confirmed());
+}
+
+TEST_F(UnfinishedLookup, IfThatSeatStaysSilentANewOneSoonDoes) {
+  meet(std::nullopt);
+  EXPECT_FALSE(watch.confirmed());
+  run(1s);
+  EXPECT_TRUE(watch.confirmed());
+  EXPECT_EQ(std::tuple(network.lookups, network.quorums), std::tuple(2, 0));
+}
+
+TEST_F(UnfinishedLookup, OneSeatsWordIsStillNotEnough) {
+  Fetched newer = published.at(present);
+  newer.seconded.reset();
+  meet(newer);
+  EXPECT_FALSE(watch.confirmed());
+}
+
+TEST_F(UnfinishedLookup, LaterKeysEndTheSession) {
+  Fetched later = published.at(present);
+  later.signer = key(present, 63).signer;
+  meet(later);
+  EXPECT_TRUE(watch.superseded());
+  EXPECT_FALSE(watch.confirmed());
+}
+
 TEST_F(KeyWatchTest, LaterKeysEndItThoughTheyListItsInstance) {
   publish(Period{1}, 0, kMet);
   run(KeyWatch::kLife - 12s);

@@ -103,6 +103,8 @@ class MockNetwork {
 
   // How long the first lookup goes on after its hint.
   Duration wait_for_second_seat{};
+  // Soon after a lookup has been handed over.
+  std::optional<Fetched> second_seat_shows;
   int lookups = 0;
   int quorums = 0;
   int suspicions = 0;
@@ -224,6 +226,13 @@ class MockNetwork {
         outcome = LookupResult::Outcome::kNoQuorum;
       done_.start(4 * kLink + std::exchange(network_.wait_for_second_seat, 0s),
                   [on_done, outcome] { on_done(outcome); });
+    }
+    bool hand_over(std::function<void(const Fetched&)> on_hint,
+                   std::function<void(LookupResult::Outcome)> on_done) override {
+      if (const auto shown = network_.second_seat_shows)
+        hint_.start(kLink, [on_hint, shown] { on_hint(*shown); });
+      done_.start_at(done_.deadline(), [on_done] { on_done(LookupResult::Outcome::kNoQuorum); });
+      return true;
     }
     std::unique_ptr<Attempt> introduce(const ListedPoint& point,
                                        const Fetched& /*listed_in*/) override {
