@@ -154,7 +154,7 @@ class Service {
   WallTime network_time() const { return lh::network_time(origin_); }
 
   // Why a visit would not reach it now. Nothing if one would.
-  std::optional<std::string> trouble() const;
+  std::optional<std::string> trouble() const { return trouble(publisher_.status()); }
   // Whether its signing keys are running out.
   std::optional<std::string> warning() const;
   // What its operator should hear of. None of the next three is const: they look at the backends.
@@ -206,6 +206,7 @@ class Service {
   void update_descriptor();
   void follow_publishing();
   void check_reachable();
+  std::optional<std::string> trouble(const Publisher::Status& published) const;
   Json instances() const;
   std::optional<Instance> instance_in(const SavedPublication& saved) const;
   void restore(const ServiceConfig& config);

@@ -96,8 +96,8 @@ Service::Complaints Service::complaints() {
         "of them here too",
         in_hex(other->entry.id));
   }
-  const auto why = trouble();
   const Publisher::Status published = publisher_.status();
+  const auto why = trouble(published);
   const bool waiting_its_turn = (is_replaced() || !membership_.self().priority.preferred) &&
                                 standing_by() && settled() && !cut_off_;
   if (!waiting_its_turn && (why || !(published.trouble.empty() || published.under_way))) {
@@ -179,18 +179,16 @@ Json Service::status() {
   return status;
 }
 
-std::optional<std::string> Service::trouble() const {
+std::optional<std::string> Service::trouble(const Publisher::Status& published) const {
   if (is_stopping()) return "it is stopping";
   if (origin_.is_asleep()) return origin_.trouble();
   if (siblings_.superseded())
     return std::string(retirement() ? kRetirementSuperseded : kSuperseded);
   if (retirement()) {
-    const Publisher::Status published = publisher_.status();
     if (published.findable) return std::nullopt;
     return "its retirement is not published: " + origin_.trouble().value_or(published.trouble);
   }
-  if (standing_by() && owes_proof())
-    return origin_.trouble().value_or(not_published(publisher_.status()));
+  if (standing_by() && owes_proof()) return origin_.trouble().value_or(not_published(published));
   if (standing_by()) return "another host with the same key is serving it, so this one stands by";
   if (points_.working(points_.listed()) == 0) {
     return origin_.trouble().value_or("it has no working introduction point");
@@ -204,7 +202,6 @@ std::optional<std::string> Service::trouble() const {
   }
   if (find_instance(membership_.contents(), instance()) == nullptr) return left_out();
   // While a new revision is on its way, the last one serves if it names a point that still works.
-  const Publisher::Status published = publisher_.status();
   const bool has_last =
       published.revision > 0 || (published.under_way && found_in_ == published.period);
   if (published.findable || (has_last && points_.working(found_) > 0)) {
