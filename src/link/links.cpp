@@ -187,7 +187,7 @@ Links::Load Links::load(const NodeId& id) const {
   const Link* link = established_link(id);
   if (link == nullptr) return {};
   const Throughput& cells = link->throughput_;
-  const Duration round_trip = link->stream_->socket().progress().round_trip;
+  const Socket::Progress tcp = link->stream_->socket().progress();
   return {.peer = id,
           .received = cells.received(),
           .rate = cells.rate(),
@@ -196,7 +196,8 @@ Links::Load Links::load(const NodeId& id) const {
           .cell_time = cells.cell_time(),
           .backlog = cells.backlog(loop_.now()),
           .quickest = link->quickest(),
-          .queue = round_trip - link->quickest(),
+          .queue = tcp.round_trip - link->quickest(),
+          .unacknowledged = tcp.unacknowledged,
           .unfinished = link->stream_->unfinished()};
 }
 

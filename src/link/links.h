@@ -144,6 +144,8 @@ class Links {
     // The least round trip, and how far TCP's own is above that.
     Duration quickest{};
     Duration queue{};
+    // TCP has sent something that the peer's kernel has yet to acknowledge.
+    bool unacknowledged = false;
     // The bytes of a frame that is not yet whole.
     std::size_t unfinished = 0;
   };
