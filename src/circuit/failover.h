@@ -26,6 +26,8 @@ class Failover {
     Duration echo_gap{};
     // How long past the quickest round trip a guard's echo may be owed, before that counts.
     Duration guards_grace;
+    // The same, once the guard's kernel has acknowledged it.
+    Duration stalled_guards_grace;
     // See PinChoice::pass_over.
     Duration hold;
     // In cells a second, whatever this node's load.
@@ -86,6 +88,7 @@ class Failover {
 
   Time now() const { return context_.loop.now(); }
   Duration quickest(const PinHop& pin) const;
+  Duration least_grace(const PinHop& pin) const;
   Duration grace(const PinHop& pin) const;
   std::uint32_t weight_of(const PinHop& pin) const;
   void asked(Trunk& trunk, Duration own_delay);
@@ -124,6 +127,7 @@ class Failover {
   std::map<PinHop, Suspect> suspects_;
   // A vanguard's, which is sampled if the guard's echo is prompt.
   std::weak_ptr<Trunk> next_sample_;
+  Timer put_off_sample_{context_.loop};
   StartWatch start_{context_.loop, context_.random, context_.links, load_};
   std::unique_ptr<PinTrial> start_trial_;
   Lifetime lifetime_;

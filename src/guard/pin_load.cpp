@@ -70,32 +70,40 @@ void PinLoad::note_test(const NodeId& guard, double rate) {
   records_[guard].room.note(clock_.now(), rate / 2);
 }
 
-void PinLoad::note_answer(const NodeId& guard, bool prompt) {
-  Record& record = records_[guard];
-  const Time now = clock_.now();
-  const double rate = total(guard).rate;
-  if (!prompt) record.late_until = now + kAfterLateness;
-  // All guards lead to the same vanguards, so this load may be why one is late behind another.
-  const bool late =
-      std::ranges::any_of(records_, [now](const auto& it) { return now < it.second.late_until; });
-  if (late || now < record.span_began + kSpan) {
-    record.most = late ? 0 : std::max(record.most, rate);
-    return;
+void PinLoad::Carried::note(Time now, double rate, bool late) {
+  if (late) {
+    most = 0;
+    span_began = now;
+  } else if (now < span_began + kSpan) {
+    most = std::max(most, rate);
+  } else {
+    // The newest rate has yet to be followed by a prompt answer.
+    const Duration span = now - std::exchange(span_began, now);
+    best.value *= std::exp(-in_seconds(span) / in_seconds(kPromptMemory));
+    best.note(now, std::exchange(most, rate));
   }
-  // The newest rate has yet to be followed by a prompt answer.
-  const Duration span = now - std::exchange(record.span_began, now);
-  record.carried.value *= std::exp(-in_seconds(span) / in_seconds(kPromptMemory));
-  record.carried.note(now, std::exchange(record.most, rate));
+}
+
+void PinLoad::note_answer(const PinHop& pin, bool prompt) {
+  const Time now = clock_.now();
+  const double rate = total(pin.guard).rate;
+  for (const Witnesses witnesses : {kGuards, kAllPins}) {
+    if (witnesses == kGuards && !pin.is_guard()) continue;
+    Time& late_until = late_until_.at(witnesses);
+    if (!prompt) late_until = now + kAfterLateness;
+    records_[pin.guard].carried.at(witnesses).note(now, rate, now < late_until);
+  }
 }
 
 // Light, or near what was lately carried while the pins were prompt. The room alone may be from a
 // better hour. Carrying less will not do without room: visitors can fill a guard and then stop.
-bool PinLoad::is_ordinary(const NodeId& guard, double rate, double peak) {
-  return is_as_carried(guard, rate) && has_room(guard, peak);
+bool PinLoad::is_ordinary(const NodeId& guard, Witnesses witnesses, double rate, double peak) {
+  return is_as_carried(guard, witnesses, rate) && has_room(guard, peak);
 }
 
-bool PinLoad::is_as_carried(const NodeId& guard, double rate) {
-  return rate < std::max(kLight, kTimesCarried * records_[guard].carried.at(clock_.now()));
+bool PinLoad::is_as_carried(const NodeId& guard, Witnesses witnesses, double rate) {
+  const double carried = records_[guard].carried.at(witnesses).best.at(clock_.now());
+  return rate < std::max(kLight, kTimesCarried * carried);
 }
 
 double PinLoad::most_load(std::uint32_t weight) const {
@@ -105,12 +113,14 @@ double PinLoad::most_load(std::uint32_t weight) const {
 
 bool PinLoad::may_explain(const PinHop& pin, std::uint32_t weight, double lately,
                           const std::optional<NodeId>& absent) {
+  const Witnesses witnesses = pin.is_guard() ? kGuards : kAllPins;
   const double most = most_load(weight);
   const double peak = total(pin.guard).peak;
   double load = peak + std::max(lately - links_.load(pin.guard).peak, 0.0);
   // By the peak, since a load that has filled a line loses packets and then gets little through.
-  const bool is_inherited = absent && is_as_carried(*absent, load) && load < room(*absent);
-  if (!is_inherited && !is_ordinary(pin.guard, load, load)) return true;
+  const bool is_inherited =
+      absent && is_as_carried(*absent, witnesses, load) && load < room(*absent);
+  if (!is_inherited && !is_ordinary(pin.guard, witnesses, load, load)) return true;
   // The other guards' links share this node's line and its vanguards.
   std::set<NodeId> peers;
   for (const auto& loads : {links_.loads(), others_loads()}) {
@@ -120,7 +130,7 @@ bool PinLoad::may_explain(const PinHop& pin, std::uint32_t weight, double lately
   for (const NodeId& peer : peers) {
     const Links::Load other = total(peer);
     // An idle link's rate is as old as its last cell, but its peak fades.
-    if (!is_ordinary(peer, std::min(other.rate, other.peak), other.peak)) return true;
+    if (!is_ordinary(peer, witnesses, std::min(other.rate, other.peak), other.peak)) return true;
     if (!pin.is_guard()) load += other.peak;
   }
   return load >= most;

@@ -30,8 +30,8 @@ class PinLoad {
   double room(const NodeId& guard) const;
   // The guard has returned that many cells a second.
   void note_test(const NodeId& guard, double rate);
-  // The guard or a vanguard has answered an echo.
-  void note_answer(const NodeId& guard, bool prompt);
+  // It has answered an echo.
+  void note_answer(const PinHop& pin, bool prompt);
   // This is a host's first loop, and the others' load counts as its own.
   void lead(std::shared_ptr<const LoopBoard> board) { board_ = std::move(board); }
   // This is one of the others. It sees only a part of the load, which may so explain any lateness.
@@ -70,25 +70,33 @@ class PinLoad {
     double value = 0;
     Time since;
   };
-  struct Record {
-    Best room;
-    // The most that the link lately carried in a span while the pins were prompt.
-    Best carried;
+  // What a link lately carried in spans of prompt answers.
+  struct Carried {
+    void note(Time now, double rate, bool late);
+    Best best;
     // The greatest rate in the span that is under way.
     double most = 0;
     Time span_began;
-    // A flood is prompt now and then, and must not count as carried.
-    Time late_until;
+  };
+  // A vanguard that is late says nothing against what the guards carry meanwhile.
+  enum Witnesses : std::uint8_t { kGuards, kAllPins };
+  struct Record {
+    Best room;
+    std::array<Carried, 2> carried;
     Time queued_until;
   };
 
   std::vector<Links::Load> others_loads() const;
-  bool is_ordinary(const NodeId& guard, double rate, double peak);
-  bool is_as_carried(const NodeId& guard, double rate);
+  bool is_ordinary(const NodeId& guard, Witnesses witnesses, double rate, double peak);
+  bool is_as_carried(const NodeId& guard, Witnesses witnesses, double rate);
 
   const Scheduler& clock_;
   const Links& links_;
   std::map<NodeId, Record> records_;
+  // A flood is prompt now and then, and must not count as carried. All guards share this node's
+  // line and lead to the same vanguards, so one link's load may be why a pin is late behind
+  // another.
+  std::array<Time, 2> late_until_{};
   std::shared_ptr<const LoopBoard> board_;
   bool follows_ = false;
 };

@@ -135,6 +135,23 @@ TEST(StarvedGuard, IsLeftUnderALoadThatIsOnlySecondsOld) {
   }
 }
 
+// All are late alike, so none is left.
+TEST(StarvedGuard, IsLeftThoughAVanguardHasLongBeenLate) {
+  for (std::uint64_t seed = 1; seed <= seeds(2); ++seed) {
+    LoadedHost host(seed);
+    host.freeze_authority();
+    for (const auto& pin : inside<Host>(host.network.host).origin().pins().vanguards.pins) {
+      Member& vanguard = host.network.relay(pin.id);
+      if (std::ranges::count(host.guards, &vanguard) == 0) vanguard.node.machine.set_delay(150ms);
+    }
+    host.download(0, 5s);
+    host.download(200, 20s);
+    host.delay(0, 200ms);
+    host.download(200, 6s);
+    EXPECT_TRUE(host.uses(1)) << "seed " << seed;
+  }
+}
+
 // A known issue, by design: such a load could fill an honest guard.
 TEST(StarvedGuard, CanKeepANodeThatAsksForOverAQuarterOfItsWeight) {
   LoadedHost host(1);
@@ -218,6 +235,17 @@ TEST(StarvedGuard, IsNotLeftAfterADelayThatWasOverInASecondAndAHalf) {
     host.delay(0, usual);
     host.download(20, 10s);
     EXPECT_THAT(host.log, testing::IsEmpty()) << "seed " << seed;
+  }
+}
+
+TEST(StarvedGuard, ThatKeepsStallingForAThirdOfASecondIsLeft) {
+  for (std::uint64_t seed = 1; seed <= seeds(3); ++seed) {
+    LoadedHost host(seed);
+    host.freeze_authority();
+    host.download(0, 5s);
+    host.network.throttle(host.guards[0]->history.id, 24h, 660ms, 330ms);
+    host.download(0, 20s);
+    EXPECT_TRUE(host.uses(1)) << "seed " << seed;
   }
 }
 
