@@ -351,7 +351,7 @@ void Circuit::add_layer(std::optional<noise::Initiator::Finished> finished) {
   if (steps_.front().is_trunk()) on_fork_seed(finished->transport.fork_seed);
   layers_.push_back(std::move(finished->transport.ciphers));
   if (steps_.size() == 1 && steps_.front().own_choice() && !steps_.front().is_trunk())
-    context_.strain.built(path_[0]);
+    context_.strain.built(path_[0], context_.loop.now());
   if (std::holds_alternative<wire::Forward>(steps_.front().role)) context_.on_stem_built();
   steps_.pop_front();
   if (layers_.size() == 2) vanguard_->heard = context_.loop.now();

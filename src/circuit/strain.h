@@ -5,6 +5,7 @@
 #include <optional>
 #include <utility>
 
+#include "base/rate.h"
 #include "base/time.h"
 #include "crypto/signing.h"
 
@@ -32,12 +33,18 @@ class Strain {
   void lag_until(const NodeId& guard, Time until) { notes_[guard].lag_until = until; }
   // `relay` is the guard, or the vanguard through which the refusal came. One full relay is better
   // gone around, and a vanguard can forge refusals, so that takes two vanguards in a row.
+  // A busy host meets that by chance every few seconds, so most of its tries must be refused too.
   void refused(const NodeId& guard, const NodeId& relay, Time now) {
-    const auto before = std::exchange(notes_[guard].refuser, relay);
-    if (relay == guard || (before && before != relay)) hold(guard, now, kLongest);
+    Note& note = notes_[guard];
+    note.refusals.count(now);
+    const auto before = std::exchange(note.refuser, relay);
+    const bool mostly = note.refusals.per_second(now) > note.builds.per_second(now);
+    if (relay == guard || (before && before != relay && mostly)) hold(guard, now, kLongest);
   }
-  void built(const NodeId& guard) {
-    if (const auto found = notes_.find(guard); found != notes_.end()) found->second.refuser.reset();
+  void built(const NodeId& guard, Time now) {
+    Note& note = notes_[guard];
+    note.builds.count(now);
+    note.refuser.reset();
   }
 
  private:
@@ -46,6 +53,8 @@ class Strain {
     Time lag_until;
     // The last to refuse, unless a circuit has been built since.
     std::optional<NodeId> refuser;
+    Rate builds{1s};
+    Rate refusals{1s};
   };
   std::map<NodeId, Note> notes_;
 };
