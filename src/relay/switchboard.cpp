@@ -34,14 +34,15 @@ Switchboard::Switchboard(Loop& loop, Links& links, const NodeId& self, Handshake
       keys_(keys),
       addresses_(std::move(addresses)),
       roles_(std::move(roles)),
-      waiting_(loop, [&links] { return links.lag(); }),
+      waiting_(
+          loop, [&links] { return links.lag(); },
+          [this] { return is_visible(self_) && elsewhere_.exists(); }),
       // A pin's load would tell of its users.
       poll_(loop, links,
             [this] { return is_visible(self_) ? std::optional(pressure()) : std::nullopt; }),
-      admission_(loop, [this] {
-        if (const auto relay = roles_.draw_middle()) poll_.ask(*relay);
-      }) {
+      admission_(loop, [this] { poll_middle(); }) {
   poll_.on_sample = [this](const PressurePoll::Sample& sample) {
+    if (is_visible(self_)) return elsewhere_.hear(sample);
     admission_.hear(sample);
     trunks_.warn_of_lottery(admission_.terms().least_luck);
   };
@@ -62,6 +63,10 @@ bool Switchboard::is_visible(const NodeId& id) const {
 
 Duration Switchboard::pressure() const {
   return std::max(waiting_.pressure(), links_.delay_on_most());
+}
+
+void Switchboard::poll_middle() {
+  if (const auto relay = roles_.draw_middle()) poll_.ask(*relay);
 }
 
 // So guards need not poll a network that has room.

@@ -9,6 +9,7 @@
 #include "relay/handshake_keys.h"
 #include "relay/pressure_poll.h"
 #include "relay/rendezvous_point.h"
+#include "relay/room_elsewhere.h"
 #include "relay/waiting_room.h"
 
 namespace lh {
@@ -52,6 +53,7 @@ class Switchboard {
   bool is_listed(const std::optional<NodeId>& id) const { return id && addresses_(*id); }
   bool is_visible(const NodeId& id) const;
   Duration pressure() const;
+  void poll_middle();
   void raise_alarm_if_full();
   ForkQueue::Line line() const;
   Duration queue_for(std::size_t position, const Channel& channel) const;
@@ -76,6 +78,7 @@ class Switchboard {
   ForkQueue origins_forks_{loop_, std::bind_front(&Switchboard::line, this),
                            std::bind_front(&WaitingRoom::refuse, &waiting_)};
   PressurePoll poll_;
+  RoomElsewhere elsewhere_{loop_, [this] { poll_middle(); }};
   Allowance<> alarms_{2s, 6};
   AdmissionControl admission_;
   TrunkTable trunks_{loop_, std::bind_front(&Switchboard::queue_for, this),

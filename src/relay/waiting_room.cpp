@@ -1,5 +1,7 @@
 #include "relay/waiting_room.h"
 
+#include "relay/room_elsewhere.h"
+
 namespace lh {
 namespace {
 
@@ -14,6 +16,9 @@ enum Lane : std::uint8_t { kLastHops, kMiddleHops, kFromBusyLinks, kFirstHops, k
 constexpr std::array<std::size_t, 5> kWeights{12, 16, 2, 2, 1};
 // By lane. A host's stems are for visits that have come most of the way.
 constexpr std::array<Duration, 4> kMostLag{Duration::max(), 800ms, 1600ms, 1600ms};
+// For a middle hop, while other middles have room. It is short of the queue at which the relays
+// that share this machine begin to hold their links.
+constexpr Duration kMostLagAlone = 40ms;
 constexpr Duration kPressureLasts = 1s;
 constexpr Duration kWaitRemembered = 100ms;
 
@@ -95,9 +100,11 @@ class WaitingRoom::Guest final : Channel::Owner {
   Timer limit_;
 };
 
-WaitingRoom::WaitingRoom(Scheduler& scheduler, std::function<Duration()> lag)
+WaitingRoom::WaitingRoom(Scheduler& scheduler, std::function<Duration()> lag,
+                         std::function<bool()> others_have_room)
     : scheduler_(scheduler),
       lag_(std::move(lag)),
+      others_have_room_(std::move(others_have_room)),
       intake_(scheduler, {kWeights.begin(), kWeights.end()}, kHandshakesInATurn),
       waits_(kWeights.size()) {}
 
@@ -121,7 +128,11 @@ bool WaitingRoom::sheds(Duration queue, Duration for_all) {
 // middle hops too. A last hop has no other relay to go to.
 bool WaitingRoom::congested(std::size_t position, const Channel& channel) {
   const Lane lane = lane_for(position, channel);
-  return lane != kLastHops && sheds(lag_(), kMostLag.at(lane));
+  if (lane == kLastHops) return false;
+  const Duration lag = lag_();
+  const bool can_go_elsewhere =
+      lane == kMiddleHops && lag > RoomElsewhere::kShortQueue && others_have_room_();
+  return sheds(lag, can_go_elsewhere ? kMostLagAlone : kMostLag.at(lane));
 }
 
 // The reply would wait for the bandwidth limit, in a queue that nothing else bounds.

@@ -25,7 +25,10 @@ class WaitingRoom {
   // Past this many from one link, the rest get few turns, and do not lengthen the others' wait.
   static constexpr std::size_t kMostFromOneLink = 64;
 
-  WaitingRoom(Scheduler& scheduler, std::function<Duration()> lag);
+  // `others_have_room` is for work that an origin can give to any other middle.
+  WaitingRoom(
+      Scheduler& scheduler, std::function<Duration()> lag,
+      std::function<bool()> others_have_room = [] { return false; });
   ~WaitingRoom();
 
   struct Request {
@@ -55,6 +58,7 @@ class WaitingRoom {
 
   Scheduler& scheduler_;
   const std::function<Duration()> lag_;
+  const std::function<bool()> others_have_room_;
   Random random_;
   Intake intake_;
   struct Party {

@@ -73,13 +73,24 @@ class WaitingRoomTest : public testing::Test {
     return caller;
   }
   std::size_t admitted(std::uint32_t name) const { return std::ranges::count(order_, name); }
+  // How many of 400 are admitted.
+  std::size_t offer(Duration lag, std::uint8_t position) {
+    lag_ = lag;
+    order_.clear();
+    for (int i = 0; i < 20; ++i) {
+      call(20, position, 1);
+      clock_.run();
+    }
+    return admitted(1);
+  }
 
   SystemLoop loop_;
   SlowClock clock_;
   ListeningNode relay_{loop_};
   std::vector<std::uint32_t> order_;
   Duration lag_{};
-  WaitingRoom room_{clock_, [this] { return lag_; }};
+  bool others_have_room_ = false;
+  WaitingRoom room_{clock_, [this] { return lag_; }, [this] { return others_have_room_; }};
   std::list<Conversation> arriving_;
 
   std::list<Caller> callers_;
@@ -106,15 +117,6 @@ TEST_F(WaitingRoomTest, AnOverloadIsRefusedAtFirstHopsAndEachIsTold) {
 }
 
 TEST_F(WaitingRoomTest, AQueueIntoTheNetworkTurnsAwayMiddleHopsFirstAndLastHopsNever) {
-  const auto offer = [&](Duration lag, std::uint8_t position) {
-    lag_ = lag;
-    order_.clear();
-    for (int i = 0; i < 20; ++i) {
-      call(20, position, 1);
-      clock_.run();
-    }
-    return admitted(1);
-  };
   EXPECT_EQ(offer(400ms, 0), 400);
   EXPECT_EQ(offer(200ms, 1), 400);
   EXPECT_EQ(offer(5s, 3), 400);
@@ -122,6 +124,15 @@ TEST_F(WaitingRoomTest, AQueueIntoTheNetworkTurnsAwayMiddleHopsFirstAndLastHopsN
   EXPECT_TRUE(few > 0 && few < 100) << few;
   EXPECT_EQ(room_.refused(), 400 - few);
   EXPECT_LT(offer(800ms, 2), 100);
+}
+
+TEST_F(WaitingRoomTest, AShortQueueTurnsAwayMiddleHopsOnlyIfOthersHaveRoom) {
+  EXPECT_EQ(offer(50ms, 2), 400);
+  others_have_room_ = true;
+  EXPECT_EQ(offer(20ms, 2), 400);
+  EXPECT_EQ(offer(50ms, 3), 400);
+  const std::size_t few = offer(50ms, 2);
+  EXPECT_TRUE(few > 0 && few < 100) << few;
 }
 
 TEST_F(WaitingRoomTest, ItsPressureIsWhatSeveralRelaysWaitAndNeverAStrangersWait) {
