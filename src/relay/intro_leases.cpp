@@ -40,8 +40,10 @@ void IntroLeases::grant(const wire::IntroToken& token, Parting parting) {
 }
 
 std::optional<Time> IntroLeases::renewal(Time granted, std::uint64_t refused) const {
-  const Time until = std::min(scheduler_.now() + term(), granted + wire::kLongestLease);
-  if (refusals() == refused || until <= scheduler_.now()) return std::nullopt;
+  const bool full = was_full();
+  const Time until = std::min(scheduler_.now() + term(),
+                              granted + (full ? kLongestInOverload : wire::kLongestLease));
+  if ((!full && refusals() == refused) || until <= scheduler_.now()) return std::nullopt;
   return until;
 }
 

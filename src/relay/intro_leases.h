@@ -17,6 +17,7 @@ namespace lh {
 class IntroLeases {
  public:
   static constexpr Duration kShortest = 10s;
+  static constexpr Duration kLongestInOverload = 1h;
   // Past this many, a visitor's circuit is closed after its outcome, and it asks again.
   static constexpr std::size_t kMostWatchers = 8192;
   static constexpr Duration kLongestWatch = 15s;
@@ -27,6 +28,9 @@ class IntroLeases {
   std::function<Duration()> spread = [] { return 0s; };
   // How many circuits the relay has refused. One may have been a host's, so its lease is renewed.
   std::function<std::uint64_t()> refusals = [] { return 0; };
+  // Whether the relay has been full for much of the last minutes. A host with many services can
+  // then need far longer than any lease to get back to all its points.
+  std::function<bool()> was_full = [] { return false; };
 
   // How a host's circuit ended. One that was late or silent is likelier cut off than dead, and
   // slow to come back.

@@ -87,6 +87,7 @@ Relay::Relay(Loop& loop, const Options& options)
   follower_.on_leap = [this](const Chain& left) { leap_check_.begin(left); };
   intro_point_.leases().spread = [this] { return idle_spread(*roster_.current()); };
   intro_point_.leases().refusals = [this] { return switchboard_.refused(); };
+  intro_point_.leases().was_full = [this] { return switchboard_.was_full(); };
   intro_point_.heed_queues([this] {
     const LateLinks& links = switchboard_.late_links();
     return links.lags() ? std::nullopt : std::optional(links.margin());

@@ -72,7 +72,13 @@ void Switchboard::poll_middle() {
 // So guards need not poll a network that has room.
 void Switchboard::raise_alarm_if_full() {
   if (!is_visible(self_) || pressure() < wire::kFull || !alarms_.try_spend(loop_.now())) return;
+  alarms_raised_.count(loop_.now());
   if (const auto guard = roles_.draw_guard()) poll_.raise_alarm(*guard);
+}
+
+bool Switchboard::was_full() const {
+  constexpr double kShareOfTime = 0.2;
+  return alarms_raised_.per_second(loop_.now()) * in_seconds(kAlarmGap) > kShareOfTime;
 }
 
 // A measurement can be far too low, so it counts only once the line has shown a queue.

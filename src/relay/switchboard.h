@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/owned.h"
+#include "base/rate.h"
 #include "relay/admission_control.h"
 #include "relay/arrival.h"
 #include "relay/fork_forwarder.h"
@@ -48,6 +49,8 @@ class Switchboard {
   std::uint64_t handshakes() const { return handshakes_; }
   std::uint64_t forks() const { return forks_; }
   std::uint64_t refused() const { return waiting_.refused(); }
+  // For a fifth of the last few minutes. Only a visible relay keeps count.
+  bool was_full() const;
 
  private:
   bool is_listed(const std::optional<NodeId>& id) const { return id && addresses_(*id); }
@@ -79,7 +82,9 @@ class Switchboard {
                            std::bind_front(&WaitingRoom::refuse, &waiting_)};
   PressurePoll poll_;
   RoomElsewhere elsewhere_{loop_, [this] { poll_middle(); }};
-  Allowance<> alarms_{2s, 6};
+  static constexpr Duration kAlarmGap = 2s;
+  Allowance<> alarms_{kAlarmGap, 6};
+  Rate alarms_raised_{2min};
   AdmissionControl admission_;
   TrunkTable trunks_{loop_, std::bind_front(&Switchboard::queue_for, this),
                      std::bind_front(&Switchboard::terms_for, this)};

@@ -33,6 +33,26 @@ TEST_F(IntroPointTest, HostsThatMayHaveBeenRefusedGetAWholeTermMore) {
   EXPECT_EQ(introduce(1).why_gone(), Why::kLapsed);
 }
 
+TEST_F(IntroPointTest, ALeaseOutlastsAnOverloadButNotOneThatNeverEnds) {
+  bool full = true;
+  point_.leases().was_full = [&] { return full; };
+  const auto outcome_after = [&](Duration wait) {
+    clock_.advance(wait);
+    return introduce(1).replies();
+  };
+  // The first is the lease of hosts that it may have had before it started.
+  for (int round = 0; round < 2; ++round) {
+    full = true;
+    if (round > 0) enrol().hop->on_closed();
+    EXPECT_EQ(outcome_after(3 * wire::kLongestLease), "U");
+    full = false;
+    EXPECT_EQ(outcome_after(IntroLeases::kShortest), "G");
+  }
+  full = true;
+  enrol().hop->on_closed();
+  EXPECT_EQ(outcome_after(IntroLeases::kLongestInOverload), "G");
+}
+
 TEST_F(IntroPointTest, AVisitorIsToldWhenALeaseEndsAndWhenTheHostIsBack) {
   enrol().hop->on_closed();
   const End& client = introduce(1);
