@@ -495,9 +495,11 @@ bool Origin::overloaded(Colour colour) const {
 }
 
 OwnPath Origin::own_path(Colour colour) const {
-  if (overloaded(colour) || of_colour(contexts_, colour).pace.has_long_queue())
-    return OwnPath::kCongested;
   const auto trunk = trunk_in_use(colour);
+  // A guard asks a price for as long as it finds the network full, though it may admit every visit.
+  const bool is_priced = trunk && trunk->rations() && trunk->terms().effort > 0;
+  if (is_priced || overloaded(colour) || of_colour(contexts_, colour).pace.has_long_queue())
+    return OwnPath::kCongested;
   const bool is_stalled = trunk && trunk->owed_for() >= kQuietBehindQueue;
   return is_stalled || choice_.none_answers(colour) ? OwnPath::kCutOff : OwnPath::kSound;
 }

@@ -10,7 +10,8 @@ enum class OwnPath : std::uint8_t {
   kSound,
   // Its guard is silent. Stems that fail further on do not count: seats are middles too.
   kCutOff,
-  // Relays refuse its circuits, or those stand in long queues. A host may have met the same.
+  // Relays refuse its circuits, those stand in long queues, or its guard says that the network is
+  // full. A host may have met the same.
   kCongested,
 };
 

@@ -17,6 +17,8 @@ constexpr Duration kQueueInCrowd = 80ms;
 constexpr Duration kMostLag = 2s;
 // Over three links. A transfer keeps a modem's queue at half of this, while visits go well.
 constexpr Duration kLongQueue = 800ms;
+// As the mean round trip between two relays.
+constexpr Duration kBeyondDistance = 300ms;
 constexpr double kPeakSeconds = 20;
 
 }  // namespace
@@ -50,7 +52,10 @@ void Pace::note_stem(Duration excess) {
 }
 
 bool Pace::has_long_queue() const {
-  return clock_.now() < long_queue_until_ || lag() >= 2 * kLongQueue;
+  // A link that was dialled in a queue has no quick round trip to compare with. The mean is slow to
+  // forget, so it counts only while the guard is late.
+  const bool is_standing = lag() > 0s && others_.mean >= kBeyondDistance;
+  return is_standing || clock_.now() < long_queue_until_ || lag() >= 2 * kLongQueue;
 }
 
 Duration Pace::usual(double round_trips) const {

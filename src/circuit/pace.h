@@ -43,7 +43,8 @@ class Pace {
   // How long the newest first hop queued, if it is recent and that was more than jitter. Every link
   // of a congested network is that late, and the means take too many handshakes to learn it.
   Duration lag() const { return lag_ > 0s && clock_.now() < lag_until_ ? lag_ : 0s; }
-  // Whether its guard or its newest stems are later than distance or one lost packet explains.
+  // Whether its guard, its newest stems or its usual links are later than distance or one lost
+  // packet explains.
   bool has_long_queue() const;
   // After a refusal. In a congested network refusals cost nearly as much as handshakes.
   Duration extra_pause() const { return std::min<Duration>(16 * lag(), 8s); }

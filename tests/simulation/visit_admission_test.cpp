@@ -97,6 +97,33 @@ TEST(VisitAdmission, ClientsThatWereIdleAsASurgeBeganAskFirstUntilTheyHearOfRoom
   }
 }
 
+TEST(VisitAdmission, APathIsCongestedWhileItsGuardAsksAPriceThoughAllAreAdmitted) {
+  std::string scenario(kFullNetwork);
+  scenario.replace(scenario.find("at_s = 5"), 8, "at_s = 5, until_s = 20");
+  Cast cast(Scenario::parse(scenario, "network"), 1);
+  const Director director(cast, false);
+  cast.fabric.run_until(cast.zero - 15s);
+  Member& client = cast.add(*cast.machines[3][0], 3, Role::kClient);
+  launch<Client>(client, {.origin = {.network = cast.network, .state = kState}});
+  Applicant applicant(client);
+  int priced = 0;
+  OwnPath path = OwnPath::kCutOff;
+  for (Duration at = 20s; at < 150s; at += 2s) {
+    cast.fabric.run_until(cast.zero + at);
+    client.process->defer([&] {
+      const wire::Terms terms = applicant.trunk()->terms();
+      path = applicant.origin().own_path(Colour::kAmber);
+      if (terms.effort > 0 && terms.least_luck == 0) {
+        ++priced;
+        EXPECT_EQ(path, OwnPath::kCongested);
+      }
+      applicant.apply();
+    });
+  }
+  EXPECT_GT(priced, 0);
+  EXPECT_EQ(path, OwnPath::kSound);
+}
+
 TEST(VisitAdmission, AVisitBeginsThoughTheTrunkThatItIsPayingOnRetires) {
   Cast cast(Scenario::parse(kFullNetwork, "network"), 1);
   const Director director(cast, false);

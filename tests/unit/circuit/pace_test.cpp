@@ -39,6 +39,18 @@ TEST(Pace, OneLateFirstHopStretchesEveryLinkOfAStepForAWhile) {
   EXPECT_EQ(pace.patience(8), calm);
 }
 
+TEST(Pace, SlowLinksBetweenRelaysShowALongQueueWhileTheGuardIsLate) {
+  const ManualScheduler clock;
+  for (const Duration between_relays : {200ms, 400ms}) {
+    Pace pace(clock);
+    pace.record(0, 1s);
+    pace.record(1, 1s + between_relays);
+    EXPECT_FALSE(pace.has_long_queue());
+    pace.note_first_hop(200ms);
+    EXPECT_EQ(pace.has_long_queue(), between_relays == 400ms);
+  }
+}
+
 TEST(Pace, TwoLateStemsInARowOrAStalledGuardShowALongQueue) {
   ManualScheduler clock;
   Pace pace(clock);
