@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "door/tls_records.h"
 #include "http/http_message.h"
 #include "proxy/error_page.h"
 
@@ -14,6 +13,7 @@ using Stage = HttpMessage::Stage;
 
 constexpr std::size_t kBlock = std::size_t{64} << 10;
 constexpr unsigned kSwitchingProtocols = 101;
+constexpr std::uint8_t kTlsHandshake = 22;
 // Enough to fill any record that was cut, which then fails its check. It begins no valid one.
 constexpr std::size_t kFalseRecord = (std::size_t{18} << 10) + 5;
 // What an alert, or HTTP/2's acknowledgements, come to. A response is longer.
@@ -50,25 +50,26 @@ class BrowserPipes::Watched final : public Pipe {
     if (std::holds_alternative<Idle>(state_)) state_.emplace<Exchange>();
     if (auto* exchange = std::get_if<Exchange>(&state_))
       follow(exchange->request, into.first(got.size));
-    if (auto* tunnel = std::get_if<Tunnel>(&state_)) tunnel->note_sent(into.first(got.size));
+    if (auto* tunnel = std::get_if<Tunnel>(&state_))
+      *tunnel = {tunnel->first_byte.value_or(into[0])};
     return got;
   }
 
   Transfer write(ByteSpan bytes) override {
     auto* exchange = std::get_if<Exchange>(&state_);
     if (exchange != nullptr && !exchange->is_answered) return write_head(*exchange, bytes);
-    if (auto* tunnel = std::get_if<Tunnel>(&state_)) return write_through(*tunnel, bytes);
     const Transfer put = browser_->write(bytes);
     if (exchange != nullptr) follow(*exchange->response, bytes.first(put.size));
+    if (auto* tunnel = std::get_if<Tunnel>(&state_)) tunnel->answered += put.size;
     return put;
   }
 
   void shut_down_writing() override {
     if (auto* exchange = std::get_if<Exchange>(&state_); exchange && exchange->is_answered)
       exchange->response->take_end();
-    alert_hold_.stop();
+    // A server's worker that dies ends cleanly too. But a response may run up to the end.
     const auto* tunnel = std::get_if<Tunnel>(&state_);
-    if (tunnel != nullptr ? tunnel->may_owe_answer() && spoil(*tunnel) : conclude())
+    if (tunnel != nullptr ? tunnel->answered <= kLongestAside && spoil(*tunnel) : conclude())
       state_.emplace<Concluded>();
     browser_->shut_down_writing();
   }
@@ -103,60 +104,13 @@ class BrowserPipes::Watched final : public Pipe {
     bool is_answered = false;
   };
   struct Tunnel {
-    bool is_tls() const { return first_byte == tls::kHandshake; }
-    void note_sent(ByteSpan bytes) {
-      first_byte = first_byte.value_or(bytes[0]);
-      has_sent_data |= is_tls() && tls::begins_record(bytes, tls::kData);
-      is_http2 |= is_tls() && tls::has_http2_acknowledgement(bytes);
-      answered = 0;
-    }
-    // A server's worker that dies ends cleanly too. A response may run up to the end, but not in
-    // HTTP/2, where what has come may be for other requests.
-    bool may_owe_answer() const { return answered <= kLongestAside || is_http2 || !alert.empty(); }
-
     std::optional<std::uint8_t> first_byte;
-    // Until then an alert says why the handshake failed.
-    bool has_sent_data = false;
-    bool is_http2 = false;
     // Since the browser last sent anything.
     std::size_t answered = 0;
-    // It came in place of an answer, and waits to see whether the end follows.
-    Bytes alert;
   };
   // The browser has all that it will get.
   struct Concluded {};
   struct Finished {};
-
-  // A browser that gets TLS's closing alert repeats its request, and reads no further.
-  Transfer write_through(Tunnel& tunnel, ByteSpan bytes) {
-    if (const Transfer put = pass_alert(tunnel); put.status != Transfer::kDone) return put;
-    const bool is_aside = tunnel.has_sent_data && tunnel.answered + bytes.size() <= kLongestAside;
-    const std::size_t alert = is_aside ? tls::final_alert(bytes) : 0;
-    if (alert == bytes.size()) {
-      tunnel.alert = copy_of(bytes);
-      hold_alert();
-      return {Transfer::kDone, alert};
-    }
-    const Transfer put = browser_->write(bytes.first(bytes.size() - alert));
-    tunnel.answered += put.size;
-    return put;
-  }
-  // Not for good, since a WebSocket's empty ping looks the same.
-  void hold_alert() {
-    alert_hold_.start(kLastBytesPatience, [this] {
-      auto* tunnel = std::get_if<Tunnel>(&state_);
-      if (tunnel != nullptr && pass_alert(*tunnel).status == Transfer::kWouldBlock) hold_alert();
-    });
-  }
-  Transfer pass_alert(Tunnel& tunnel) {
-    while (!tunnel.alert.empty()) {
-      const Transfer put = browser_->write(tunnel.alert);
-      if (put.status != Transfer::kDone) return put;
-      tunnel.alert.erase(tunnel.alert.begin(), tunnel.alert.begin() + put.size);
-      tunnel.answered += put.size;
-    }
-    return {Transfer::kDone};
-  }
 
   Transfer write_head(Exchange& exchange, ByteSpan bytes) {
     const std::string_view method = exchange.request.method();
@@ -206,7 +160,7 @@ class BrowserPipes::Watched final : public Pipe {
 
   // A browser repeats no request after an error of TLS.
   bool spoil(const Tunnel& tunnel) {
-    return tunnel.is_tls() && say(std::string(kFalseRecord, '\xff'));
+    return tunnel.first_byte == kTlsHandshake && say(std::string(kFalseRecord, '\xff'));
   }
 
   bool say(std::string_view text) { return browser_->write(bytes_of(text)).size == text.size(); }
@@ -214,7 +168,6 @@ class BrowserPipes::Watched final : public Pipe {
   BrowserPipes& owner_;
   std::unique_ptr<Pipe> browser_;
   std::variant<Unjoined, Idle, Exchange, Tunnel, Concluded, Finished> state_;
-  Timer alert_hold_{owner_.scheduler_};
 };
 
 std::unique_ptr<Pipe> BrowserPipes::watch(std::unique_ptr<Pipe> browser) {

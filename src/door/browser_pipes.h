@@ -13,7 +13,6 @@ namespace lh {
 // - A request that has been passed on gets a response, if only a page that says it is in doubt.
 // - No reset overtakes that response. A browser reads it only once it has sent all.
 // - A tunnel of TLS that is cut ends in an error of TLS, after which no browser repeats anything.
-//   So does one that its server closes while it may owe an answer.
 //
 // Each connection holds at most one head of a response.
 class BrowserPipes {

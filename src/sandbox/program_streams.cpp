@@ -4,7 +4,6 @@
 #include <sys/socket.h>
 
 #include "base/error.h"
-#include "door/tls_records.h"
 #include "linux/system_socket.h"
 #include "sandbox/furnishing.h"
 #include "sandbox/redirection.h"
@@ -19,6 +18,8 @@ constexpr Duration kLongestAlertHold = 30s;
 constexpr std::size_t kMostCrossed = 256;
 constexpr std::size_t kMostCompared = 16 << 10;
 constexpr Duration kNoticePatience = 5s;
+constexpr std::uint8_t kHandshake = 22;
+constexpr std::uint8_t kData = 23;
 
 constexpr std::string_view kUnreadAlert =
     "a service read everything but a last, tiny TLS record. That is almost always the notice with "
@@ -41,6 +42,25 @@ constexpr std::string_view kToldLoss =
 constexpr std::string_view kEarlierLoss =
     "not all that the program sent before it was told to stop is known to have been read";
 
+bool begins_record(ByteSpan bytes, std::uint8_t type) {
+  return bytes.size() > 2 && bytes[0] == type && bytes[1] == 3;
+}
+
+// The size of the TLS alert record with which those bytes end, or zero. TLS 1.3 labels it as data,
+// but with the size of just two bytes.
+std::size_t final_alert(ByteSpan bytes) {
+  constexpr std::size_t kHeader = 5;
+  constexpr std::size_t kLongest = 80;
+  constexpr std::size_t kDisguised = 19;
+  constexpr std::uint8_t kAlert = 21;
+  for (std::size_t size = kHeader + 2; size <= std::min(bytes.size(), kHeader + kLongest); ++size) {
+    const ByteSpan record = bytes.last(size);
+    if (record[1] != 3 || record[2] > 3 || record[3] != 0 || record[4] != size - kHeader) continue;
+    if (record[0] == kAlert || (record[0] == kData && record[4] == kDisguised)) return size;
+  }
+  return 0;
+}
+
 }  // namespace
 
 // What a program has written since the service last spoke with all before that confirmed. If it
@@ -54,12 +74,12 @@ struct ProgramStreams::Request {
     // A repeat stands only for what had been written by then.
     state = State::kOpen;
   }
-  bool is_tls(std::uint8_t type) const { return tls::begins_record(start, type); }
+  bool is_tls(std::uint8_t type) const { return begins_record(start, type); }
   bool repeats(const Request& lost) const {
     if (meant != lost.meant || !lost.closed || began < *lost.closed) return false;
     // TLS hides what is sent, so any new connection counts, and on an old one the same size.
-    if (lost.is_tls(tls::kData))
-      return is_first ? is_tls(tls::kHandshake) : is_tls(tls::kData) && size == lost.size;
+    if (lost.is_tls(kData))
+      return is_first ? is_tls(kHandshake) : is_tls(kData) && size == lost.size;
     return size >= lost.size && text_of(start).starts_with(text_of(lost.start));
   }
 
@@ -119,7 +139,7 @@ class ProgramStreams::ProgramPipe final : public Pipe {
   }
   Transfer write(ByteSpan bytes) override {
     answered_ = taken_;
-    if (tls_ == Tls::kOffered && tls::begins_record(bytes, tls::kHandshake)) tls_ = Tls::kAgreed;
+    if (tls_ == Tls::kOffered && begins_record(bytes, kHandshake)) tls_ = Tls::kAgreed;
     return is_deaf() ? Transfer{Transfer::kFailed} : socket_->write(bytes);
   }
   void when_readable(Task task) override {
@@ -224,13 +244,13 @@ class ProgramStreams::ProgramPipe final : public Pipe {
     // Plain bytes may come just before it, as they do in MySQL's protocol.
     if (tls_ == Tls::kNone && text_of(bytes).find("\x16\x03") != std::string_view::npos)
       tls_ = Tls::kOffered;
-    alert_ = copy_of(bytes.last(tls_ == Tls::kAgreed ? tls::final_alert(bytes) : 0));
+    alert_ = copy_of(bytes.last(tls_ == Tls::kAgreed ? final_alert(bytes) : 0));
     if (bytes.size() > alert_.size()) note_request(bytes.first(bytes.size() - alert_.size()));
     taken_ += got.size;
     // If more follows an alert, it was data.
     needed_ = taken_ - alert_.size();
     review_request();
-    doubtful_ = !alert_.empty() && alert_[0] == tls::kData ? taken_ : needed_;
+    doubtful_ = !alert_.empty() && alert_[0] == kData ? taken_ : needed_;
     if (!alert_.empty()) alert_hold_.start(kLastBytesPatience, [this] { wake(); });
     return bytes.size() - alert_.size();
   }

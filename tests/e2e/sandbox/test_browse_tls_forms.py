@@ -1,4 +1,4 @@
-"""A form over https:// in `browse`, whose server fails to answer it."""
+"""A form over https:// in `browse`, whose server closes the connection behind it."""
 
 import hashlib
 import queue
@@ -14,10 +14,12 @@ from sandbox.test_browse_https_sites import wrapper
 
 BROWSERS = ["chromium", "firefox-esr"]
 # The first requests leave connections to be used again, on which a browser repeats anything.
-PAGE = b"""<script>(async () => {
+PAGE = b"""<link rel=icon href="data:,"><script>(async () => {
   const post = body => fetch("/", {method: "POST", body});
   await Promise.all(Array.from({length: 12}, () => post("warm").then(it => it.text())));
-  const outcome = await post("pay").then(it => it.status, () => "failed");
+  // An upload can have the size of any of TLS's or HTTP/2's own records.
+  const outcome = await post(new Blob(["pay".padEnd(16)]))
+    .then(it => it.text()).then(it => it.length, () => "failed");
   while (!await post(`outcome ${outcome}`).then(it => it.ok, () => false));
 })()</script>"""
 DATA, HEADERS, SETTINGS, UNKNOWN = 0, 1, 4, 0xEE
@@ -83,18 +85,17 @@ def trusting(lab, name, address, certificate):
 def pay(lab, network, client, certificate):
     """`fail` deals with the first payment. It gives the count of them, and what the page saw."""
 
-    def pay(name, fail, protocol="http/1.1", newest=ssl.TLSVersion.TLSv1_3):
+    def pay(name, fail, protocol="http/1.1"):
         tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
         tls.load_cert_chain(*certificate)
         tls.set_alpn_protocols([protocol])
-        tls.maximum_version = newest
         requests = http2_requests if protocol == "h2" else http1_requests
         payments, outcomes = [], queue.Queue()
 
         def serve(plain):
             with tls.wrap_socket(plain, server_side=True) as stream:
                 for body, answer in requests(stream):
-                    if body == b"pay":
+                    if body.startswith(b"pay"):
                         payments.append(body)
                         if len(payments) == 1:
                             return fail(stream, answer)
@@ -123,27 +124,57 @@ def die_behind_other_frames(stream, _answer):
     stream.sendall(frame(UNKNOWN, 0, 0, bytes(1000)))
 
 
-@pytest.mark.parametrize("newest", [ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3])
-@pytest.mark.parametrize("name", BROWSERS)
-def test_a_server_that_closes_in_good_order_gets_a_form_once(pay, name, newest):
-    assert pay(name, close_in_good_order, newest=newest) == (1, "failed")
+def close_behind_other_frames(stream, answer):
+    die_behind_other_frames(stream, answer)
+    close_in_good_order(stream, answer)
 
 
-@pytest.mark.parametrize("newest", [ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3])
-@pytest.mark.parametrize("name", BROWSERS)
-def test_a_server_that_dies_behind_other_answers_gets_a_form_once(pay, name, newest):
-    assert pay(name, die_behind_other_frames, "h2", newest) == (1, "failed")
+def answer_in_two_records(stream, _answer):
+    stream.sendall(b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n")
+    stream.sendall(b"OK")
+
+
+def answer_up_to_the_end(stream, _answer, size=2000):
+    stream.sendall(b"HTTP/1.0 200 OK\r\nContent-Type: text/plain\r\n\r\n" + b"x" * size)
+
+
+def answer_up_to_the_alert(stream, answer):
+    answer_up_to_the_end(stream, answer, size=2)
+    close_in_good_order(stream, answer)
 
 
 @pytest.mark.parametrize("name", BROWSERS)
 def test_a_whole_answer_stands_though_its_server_dies_at_once(pay, name):
-    assert pay(name, lambda _stream, answer: answer(bytes(1000)), "h2") == (1, "200")
+    assert pay(name, lambda _stream, answer: answer(bytes(1000)), "h2") == (1, "1000")
+
+
+@pytest.mark.parametrize(
+    "answer, size",
+    [(answer_in_two_records, "2"), (answer_up_to_the_alert, "2"), (answer_up_to_the_end, "2000")],
+)
+def test_no_answer_is_taken_for_a_record_of_another_kind(pay, answer, size):
+    assert pay("chromium", answer) == (1, size)
+
+
+@known_issue
+def test_a_tiny_answer_may_run_up_to_an_end_with_no_alert(pay):
+    outcome = pay("chromium", lambda stream, answer: answer_up_to_the_end(stream, answer, size=2))
+    with promised():
+        assert outcome == (1, "2")
 
 
 @known_issue
 @pytest.mark.parametrize("name", BROWSERS)
-def test_a_server_that_awaits_the_browsers_alert_gets_a_form_once(pay, name):
-    payments, _ = pay(name, lambda stream, _answer: stream.unwrap())
+def test_a_server_that_closes_in_good_order_gets_a_form_once(pay, name):
+    payments, _ = pay(name, close_in_good_order)
+    with promised():
+        assert payments == 1
+
+
+@known_issue
+@pytest.mark.parametrize("fail", [die_behind_other_frames, close_behind_other_frames])
+def test_a_server_that_ends_behind_other_answers_gets_a_form_once(pay, fail):
+    payments, _ = pay("chromium", fail, "h2")
     with promised():
         assert payments == 1
 

@@ -18,8 +18,6 @@ constexpr std::string_view kConnect = "CONNECT a.lantern:443 HTTP/1.1\r\n\r\n";
 constexpr std::string_view kEstablished = "HTTP/1.1 200 Connection established\r\n\r\n";
 constexpr std::string_view kOk = "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok";
 
-std::string record_of(char size) { return std::string{23, 3, 3, 0, size} + std::string(size, 'r'); }
-
 // What a browser sees of its connection.
 struct Browser {
   std::string unread;
@@ -211,43 +209,6 @@ TEST_F(BrowserPipesTest, AnAnswerUnderTlsMayRunUpToTheEnd) {
   answer(std::string(500, 'a'));
   pipe->shut_down_writing();
   EXPECT_EQ(browser.received.size(), kEstablished.size() + 500);
-}
-
-TEST_F(BrowserPipesTest, ButNotInHttp2) {
-  ask(kConnect);
-  answer(kEstablished);
-  ask("\x16\3\1");
-  ask(record_of(26));
-  answer(std::string(500, 'a'));
-  pipe->shut_down_writing();
-  EXPECT_GT(browser.received.size(), kEstablished.size() + 500 + (16 << 10) + 256);
-}
-
-TEST_F(BrowserPipesTest, AClosingAlertInPlaceOfAnAnswerGivesWayToTheFalseRecord) {
-  ask(kConnect);
-  answer(kEstablished);
-  ask("\x16\3\1");
-  ask(record_of(99));
-  answer(record_of(30) + record_of(19), 100);
-  pipe->shut_down_writing();
-  clock.advance(1h);
-  EXPECT_THAT(browser.received, StartsWith(std::string(kEstablished) + record_of(30) + "\xff"));
-  EXPECT_THAT(browser.received, EndsWith("\xff"));
-}
-
-TEST_F(BrowserPipesTest, DataThatLooksLikeOneArrivesInOrder) {
-  ask(kConnect);
-  answer(kEstablished);
-  ask("\x16\3\1");
-  ask(record_of(99));
-  answer(record_of(19), 100);
-  answer("more");
-  answer(record_of(19), 100);
-  browser.room = 5;
-  clock.advance(kLastBytesPatience);
-  browser.room = SIZE_MAX;
-  clock.advance(kLastBytesPatience);
-  EXPECT_EQ(browser.received, std::string(kEstablished) + record_of(19) + "more" + record_of(19));
 }
 
 TEST_F(BrowserPipesTest, AnyOtherTunnelGetsNothingButItsReset) {
