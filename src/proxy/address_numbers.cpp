@@ -35,11 +35,19 @@ std::uint32_t first_number(const Path& file) {
   return static_cast<std::uint32_t>(count ? *count + random.below(kLongestSkip) : random());
 }
 
-// A full disk still takes a label. But releases up to 0.5.0 read only the file.
-void store_count(const Path& file, std::uint32_t count) try {
-  replace_file(file, wire::encode(count));
-} catch (const Error&) {
-  write_label(file, to_hex(wire::encode(count)));
+// A full disk still takes a label. But releases up to 0.5.0 read only the file. Neither may fall
+// behind, since a start that found only that one would repeat numbers.
+void store_count(const Path& file, std::uint32_t count) {
+  const auto stored = wire::encode(count);
+  try {
+    replace_file(file, stored);
+  } catch (const Error&) {
+    write_label(file, to_hex(stored));
+    std::error_code missing;
+    remove(file, missing);
+    return;
+  }
+  if (read_label(file)) write_label(file, to_hex(stored));
 }
 
 }  // namespace

@@ -11,7 +11,7 @@
 **The lookup itself** was mended later. A number that is not on disk could be given again after a restart, and lead a program's stale address to another service. But a full disk still takes a new or changed name of an empty file, so the count is then kept in one, `address-numbers-COUNT`. A start goes on from the later of the two.
 If that fails too, as on a read-only disk, `status` says so, and each `status` tries the disk again.
 
-**Cost.** Release 0.5.0 reads only the file, so going back to it after a full disk can repeat the numbers that were given meanwhile.
+**Later.** The copy that was left behind [could repeat numbers](../client/old-label-repeats-addresses.md).
 
 **Test.** In `test_made_up_addresses.py`, `test_a_full_disk_stops_no_lookup_and_repeats_no_address` and `test_a_client_that_cannot_store_a_number_is_unhealthy_until_it_can`, which failed without the fix.
 `test_run_hangs.py::test_a_lookup_ends_in_half_a_minute_if_the_client_cannot_store_its_count` used a full disk for its failure, and now puts a folder in the file's place.

@@ -94,3 +94,18 @@ def test_a_full_disk_stops_no_lookup_and_repeats_no_address(lab, network, servic
         client.wait_until_ready()
     # Each start goes on from the last one's 260 numbers, and skips up to 1,023.
     assert all(258 <= (b - a) % (2**22 - 2) < 1300 for a, b in itertools.pairwise(given))
+
+
+@needs_namespaces
+def test_a_full_disk_leaves_no_old_count_to_go_back_to(lab, network, services):
+    client = lab.client(network)
+    file = client.state / "address-numbers"
+    for is_full in (False, True, False):
+        if is_full:
+            resource.prlimit(client.pid, resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
+        run("run", "--state", client.state, "getent", "ahostsv4", services[0], cwd="/")
+        client.kill()
+        labels = {it.name.split("-")[-1] for it in client.state.glob("address-numbers-*")}
+        assert len(labels | ({file.read_bytes().hex()} if file.exists() else set())) == 1
+        client.start()
+        client.wait_until_ready()
