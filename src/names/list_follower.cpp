@@ -11,6 +11,9 @@ using Kind = NameStore::Kind;
 
 // The gap after a first failure is so much shorter. It doubles with each further one.
 constexpr int kRetrySooner = 32;
+// If that failure finds the list stale, its names are out until the next try. So the gap starts at
+// this, and doubles half as fast. It still grows, lest followers keep a weak publisher down.
+constexpr Duration kFirstGapWhileStale = 4s;
 // While visits may be waiting for a list, and no try leaves the client.
 constexpr Duration kGapWhileCutOff = 1s;
 constexpr int kMostRestarts = 3;
@@ -98,11 +101,10 @@ void ListFollower::restart_checks() {
       fetch->must_restart = false;
       download(fetch);
     }
-    for (const auto& [label, schedule] : schedules_) {
-      if (schedule.failure && schedule.failure->is_cut_off && is_stale(label) &&
-          !is_unchecked(label)) {
-        start(label, store_.entries().at(label).service, Reason::kUpdate);
-      }
+    for (auto& [label, schedule] : schedules_) {
+      if (!schedule.failure || !schedule.failure->is_cut_off || !is_stale(label)) continue;
+      schedule.failures = 0;
+      if (!is_unchecked(label)) start(label, store_.entries().at(label).service, Reason::kUpdate);
     }
   });
 }
@@ -122,7 +124,11 @@ std::optional<ListFailure> ListFollower::failure(const std::string& label) const
 ListFollower::Fetch& ListFollower::start(const std::string& label, const ServiceKey& publisher,
                                          Reason reason) {
   const auto fetch = fetches_.insert(fetches_.end(), {label, publisher, reason});
-  if (is_stale(label) && is_followed(*fetch)) unchecked_.try_emplace(label);
+  if (is_stale(label) && is_followed(*fetch)) {
+    // A publisher that has failed could hold visits at each try, and so time them.
+    const auto last = failure(label);
+    if (!last || last->is_cut_off) unchecked_.try_emplace(label);
+  }
   download(fetch);
   return *fetch;
 }
@@ -179,6 +185,13 @@ bool ListFollower::is_followed(const Fetch& fetch) const {
          entry->second.service == fetch.publisher;
 }
 
+Duration ListFollower::mean_gap(const Schedule& schedule) const {
+  if (schedule.failures == 0) return gap_;
+  const std::int64_t further = schedule.failures - 1;
+  const Duration usual = doubled(gap_ / kRetrySooner, further, gap_);
+  return schedule.began_stale ? doubled(kFirstGapWhileStale, further / 2, usual) : usual;
+}
+
 void ListFollower::schedule_next(const Fetch& last, const std::optional<ListFailure>& failure) {
   if (failure && failure->is_retired) {
     log::warning("the list '{}' is dropped: {}", last.label, retired().message);
@@ -194,9 +207,8 @@ void ListFollower::schedule_next(const Fetch& last, const std::optional<ListFail
   schedule.has_reached_network |= !failure || !failure->is_cut_off;
   const bool is_untried = !schedule.has_reached_network;
   schedule.failures = failure && !is_untried ? schedule.failures + 1 : 0;
-  const Duration mean = is_untried ? kGapWhileCutOff
-                        : failure  ? doubled(gap_ / kRetrySooner, schedule.failures - 1, gap_)
-                                   : gap_;
+  if (schedule.failures == 1) schedule.began_stale = is_stale(last.label);
+  const Duration mean = is_untried ? kGapWhileCutOff : mean_gap(schedule);
   schedule.next.start(random_.between(mean / 2, mean * 3 / 2),
                       [this, label = last.label, publisher = last.publisher] {
                         start(label, publisher, Reason::kUpdate);

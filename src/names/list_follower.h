@@ -44,7 +44,7 @@ class ListFollower {
   // Whether no fetch has vouched for that list since the start, or lately. Its names must not be
   // used then: whoever has seized a withdrawn address can also keep the publisher down.
   bool is_stale(const std::string& label) const;
-  // Whether it is stale, and a try that may end that is under way or about to be.
+  // Whether it is stale, and its publisher's first chance to end that is under way or about to be.
   bool is_unchecked(const std::string& label) const { return unchecked_.contains(label); }
   // For such a list. `done` is called when the next try ends, or the list is dropped.
   void after_next_try(const std::string& label, Task done);
@@ -76,6 +76,8 @@ class ListFollower {
 
     Timer next;
     std::int64_t failures = 0;
+    // The list was stale at the first of those.
+    bool began_stale = false;
     std::optional<ListFailure> failure;
     std::optional<Time> last_success;
     // Some try since the start has.
@@ -90,6 +92,7 @@ class ListFollower {
   std::optional<ListFailure> store(const Fetch& fetch, const Bytes& file);
   void end_waits(const std::string& label, bool is_checked);
   bool is_followed(const Fetch& fetch) const;
+  Duration mean_gap(const Schedule& schedule) const;
   void schedule_next(const Fetch& last, const std::optional<ListFailure>& failure);
 
   Scheduler& scheduler_;

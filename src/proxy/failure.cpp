@@ -69,7 +69,7 @@ constexpr std::array<FaultInfo, static_cast<std::size_t>(Fault::kMaxValue) + 1> 
      "digits before .lantern."},
     {"stale_list", 0x04, 0x04, 502, "This name could not be confirmed",
      "The list that this name is on could not be fetched, so its address may have been withdrawn.",
-     "Try again later, or after 'lanternhouse name refresh'. 'lanternhouse name list' shows the "
+     "Try again later: the client keeps asking for the list. 'lanternhouse name list' shows the "
      "last address: before you use it, confirm it with the people who run the service."},
 }};
 

@@ -6,7 +6,7 @@
 
 **Cause.** Any try that left the client counted as a check, whatever its outcome, and a list never aged. So whoever had seized an address could keep its visitors by keeping the publisher down. A client that woke from days of suspension also used its old list while it fetched the new one.
 
-**Fix.** A list's names work only if a fetch has succeeded since the start, and in the last 2 hours. Otherwise they wait for a try that is under way, and then give `stale_list`. Fetches come at most 90 minutes apart, so a running client has time for several more tries. A list that went stale while the client was away is fetched as it returns. No lookup causes a fetch.
+**Fix.** A list's names work only if a fetch has succeeded since the start, and in the last 2 hours. Otherwise they wait for [the first try](stale-list-outlasts-outage.md), and then give `stale_list`. Fetches come at most 90 minutes apart, so a running client has time for several more tries. A list that went stale while the client was away is fetched as it returns. No lookup causes a fetch.
 
 | Rejected | Why |
 |---|---|

@@ -1,6 +1,7 @@
 #include "names/list_follower.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <set>
 
@@ -87,8 +88,53 @@ TEST(ListFollower, AStoredListStaysUncheckedUntilATryHasLeftTheClient) {
   reader.scheduler.advance(4s);
   EXPECT_FALSE(reader.lists->is_unchecked("paper"));
   const std::size_t tries = reader.fetches.size();
-  reader.scheduler.advance(50s);
-  EXPECT_EQ(reader.fetches.size(), tries);
+  reader.scheduler.advance(24h);
+  EXPECT_LT(reader.fetches.size() - tries, 50);
+}
+
+// The publisher fails from now on for that long, and then has 45 s.
+bool recovers_from(Reader& reader, Duration outage) {
+  reader.answer = ListFailure{"offline"};
+  reader.scheduler.advance(outage);
+  reader.publish(3, 11);
+  reader.scheduler.advance(45s);
+  return !reader.lists->is_stale("paper");
+}
+
+TEST(ListFollower, NamesReturnSoonAfterAShortOutageAtAStartOrAReturn) {
+  for (Duration outage = 2s; outage <= 50s; outage += 4s) {
+    Reader reader;
+    ASSERT_EQ(reader.follow(), "ok");
+    reader.answer = ListFailure{"offline"};
+    reader.start();
+    EXPECT_TRUE(recovers_from(reader, outage));
+
+    reader.answer = ListFailure{.error = "asleep", .is_cut_off = true};
+    reader.scheduler.advance(24h);
+    reader.lists->restart_checks();
+    EXPECT_TRUE(recovers_from(reader, outage));
+  }
+}
+
+TEST(ListFollower, NamesCanStayOutLongAfterALongOutage) {
+  Reader reader;
+  ASSERT_EQ(reader.follow(), "ok");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(recovers_from(reader, 5h)), "recovers_from");
+}
+
+TEST(ListFollower, OnlyThePublishersFirstTryKeepsNamesWaiting) {
+  Reader reader;
+  ASSERT_EQ(reader.follow(), "ok");
+  reader.answer = ListFailure{"timeout"};
+  reader.takes = 60s;
+  reader.start();
+  EXPECT_TRUE(reader.lists->is_unchecked("paper"));
+  reader.scheduler.advance(60s);
+  for (int step = 0; step < 60; ++step) {
+    reader.scheduler.advance(10s);
+    ASSERT_FALSE(reader.lists->is_unchecked("paper"));
+  }
+  EXPECT_GT(reader.fetches.size(), 3);
 }
 
 TEST(ListFollower, AListIsStaleUnlessAFetchHasVouchedForItLately) {
