@@ -53,6 +53,7 @@ void Inbox::check() const {
 }
 
 void Inbox::tidy() const try {
+  kept->note_copies(folder);
   Arrival::sweep(folder, [this](const std::string& tag) { Tip::write_note(*this, tag); });
 } catch (const Error& error) {
   on_failed(error.what());

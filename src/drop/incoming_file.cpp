@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 #include <sys/sendfile.h>
 
+#include <charconv>
 #include <clocale>
 #include <cuchar>
 
@@ -85,6 +86,16 @@ std::string safe_name(std::string_view given) {
 std::string name_of_copy(const std::string& name, int copy) {
   const auto [stem, extension] = split_extension(name);
   return copy == 1 ? name : fmt::format("{} ({}){}", stem, copy, extension);
+}
+
+std::optional<std::string> name_of_first_copy(const std::string& name) {
+  for (std::size_t at = 0; (at = name.find(" (", at)) != std::string::npos; ++at) {
+    int copy = 0;
+    std::from_chars(name.data() + at + 2, name.data() + name.size(), copy);
+    std::string first = name.substr(0, at) + name.substr(name.find(')', at) + 1);
+    if (copy > 1 && name_of_copy(first, copy) == name) return first;
+  }
+  return std::nullopt;
 }
 
 IncomingFile::IncomingFile(const Arrival& arrival) : arrival_(arrival) {

@@ -9,6 +9,8 @@ namespace lh::drop {
 std::string safe_name(std::string_view given);
 // The first copy has the name itself, and the second is as "report (2).pdf".
 std::string name_of_copy(const std::string& name, int copy);
+// The reverse. Nothing unless that is the name of a later copy.
+std::optional<std::string> name_of_first_copy(const std::string& name);
 
 struct FileNames {
   std::string usual;

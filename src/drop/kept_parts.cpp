@@ -13,19 +13,7 @@ namespace {
 constexpr std::size_t kBlock = std::size_t{256} << 10;
 constexpr auto kAttribute = "user.part";
 
-// A file is read only if it has the form's mark or tag, since the time that it takes would show
-// what the inbox holds.
-std::optional<Path> find_in_inbox(const KeptParts::Part& part) {
-  std::error_code missing;
-  Path found = part.inbox / part.names.tagged;
-  for (int copy = 1;; ++copy) {
-    const Path path = part.inbox / name_of_copy(part.names.usual, copy);
-    if (!exists(symlink_status(path, missing))) break;
-    if (part.mark.is_on(path)) found = path;
-  }
-  if (file_size(found, missing) != part.size || !part.mark.matches_content(found)) return {};
-  return sync_folder(open_inbox(part.inbox).get()) ? std::optional(found) : std::nullopt;
-}
+bool has_any_mark(const Path& file) { return lgetxattr(file.c_str(), kAttribute, nullptr, 0) > 0; }
 
 }  // namespace
 
@@ -78,6 +66,43 @@ std::shared_ptr<KeptParts::Entry> KeptParts::entry_of(const Digest& part) {
     order_.pop_front();
   }
   return entry;
+}
+
+void KeptParts::note_copies(const Path& inbox) {
+  std::error_code unlisted;
+  for (const Path& file : std::filesystem::directory_iterator(inbox, unlisted)) {
+    if (const auto first = name_of_first_copy(file.filename().string()))
+      copies_at_start_.emplace(*first, file.filename());
+  }
+}
+
+std::set<Path> KeptParts::earlier_copies(const Path& inbox, const std::string& name) const {
+  std::set<Path> copies;
+  const auto [first, end] = copies_at_start_.equal_range(name);
+  for (auto copy = first; copy != end; ++copy) copies.insert(inbox / copy->second);
+  return copies;
+}
+
+// A file is read only if it has the form's mark or tag, since the time that it takes would show
+// what the inbox holds.
+std::optional<Path> KeptParts::find_in_inbox(const Part& part) const {
+  std::error_code missing;
+  std::set<Path> ours = earlier_copies(part.inbox, part.names.usual);
+  for (int copy = 1;; ++copy) {
+    const Path path = part.inbox / name_of_copy(part.names.usual, copy);
+    if (!exists(symlink_status(path, missing))) break;
+    ours.insert(path);
+  }
+  std::erase_if(ours, [&](const Path& file) { return !part.mark.is_on(file); });
+  ours.insert(part.inbox / part.names.tagged);
+  for (const Path& file : earlier_copies(part.inbox, part.names.tagged)) {
+    if (!has_any_mark(file) || part.mark.is_on(file)) ours.insert(file);
+  }
+  for (const Path& file : ours) {
+    if (file_size(file, missing) != part.size || !part.mark.matches_content(file)) continue;
+    return sync_folder(open_inbox(part.inbox).get()) ? std::optional(file) : std::nullopt;
+  }
+  return std::nullopt;
 }
 
 // A file that has left the inbox may have been deleted, and a second copy is better than none.

@@ -7,6 +7,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 
 #include "crypto/hash.h"
 #include "drop/incoming_file.h"
@@ -45,6 +46,10 @@ class KeptParts {
     std::uint64_t size;
   };
 
+  // Before any other use. Notes which names have copies, since a copy can outlast the earlier ones,
+  // and listing the inbox during an upload would show by its time how much is there.
+  void note_copies(const Path& inbox);
+
   // Runs `store`, unless that part's file is still there as it was. A twin that comes meanwhile
   // waits.
   void once(const Part& part, const std::function<Path()>& store);
@@ -63,7 +68,11 @@ class KeptParts {
   };
 
   std::shared_ptr<Entry> entry_of(const Digest& part);
+  std::set<Path> earlier_copies(const Path& inbox, const std::string& name) const;
+  std::optional<Path> find_in_inbox(const Part& part) const;
 
+  // By the first copy's name.
+  std::multimap<std::string, Path> copies_at_start_;
   std::mutex mutex_;
   std::map<Digest, std::shared_ptr<Entry>> entries_;
   std::deque<Digest> order_;

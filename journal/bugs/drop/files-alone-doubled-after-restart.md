@@ -15,6 +15,6 @@
 | A tag for every file | It renames what operators' scripts collect today |
 
 **Cost.** Whoever has both a stored file and its ticket, from the history of a browser other than `browse`, can link them, as the tag already allowed for a tip with a message.
-A copy is not found past a gap: if `leak` has been collected and `leak (2)` has not, that one comes again.
+At first [a copy was not found past a gap](files-of-one-name-doubled.md).
 
 **Test.** In `test_tips_under_way.py`, `test_files_alone_are_not_stored_twice_after_a_restart` and the two after it. All failed without the fix.

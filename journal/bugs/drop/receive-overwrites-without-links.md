@@ -13,7 +13,7 @@
 **What stays.** Keys keep the lock. The empty file was tried for them: a `service key` that ran beside another read it and failed, in three runs of three. After a crash it would stop every later start, and nothing but Lanternhouse makes files in `keys/`.
 `test_failed_writes.py::test_with_no_links_a_new_key_replaces_no_file_of_another_program` is expected to fail.
 
-**Test.** `test_receive.py::test_with_no_links_a_file_that_another_program_makes_is_kept`.
+**Test.** `test_receive.py::test_with_no_links_a_file_that_another_program_makes_is_kept`. Its other program takes the tagged name before the upload, and the plain one during the rename.
 
 **In 0.5.0** keys need no rename there. The writer takes the name exclusively and writes into that file, while its whole draft stays beside it, locked. A reader waits for that lock, and after a kill it finishes the file from the draft. The folder's lock file is gone.
 Each key is now read twice. A power cut that leaves other bytes than a part of the key is reported as damage, with the whole draft beside it.

@@ -1,10 +1,10 @@
 """`receive` answers 200 only if all that was sent is stored as it was meant."""
 
+import fcntl
 import os
 import re
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 
 import pytest
 from harness import eventually, read_all, run
@@ -157,18 +157,32 @@ def receive_with_no_links(lab, network, inbox, *more):
     return start(lab, network, inbox, "receive", inbox, prefix=[*map(str, poor), *more])[1]
 
 
+def is_locked(folder):
+    descriptor = os.open(folder, os.O_RDONLY)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_SH | fcntl.LOCK_NB)
+    except BlockingIOError:
+        return True
+    finally:
+        os.close(descriptor)
+    return False
+
+
 def test_with_no_links_a_file_that_another_program_makes_is_kept(lab, network, client, inbox):
     address = receive_with_no_links(lab, network, inbox, "--inject=renameat:delay_enter=3s")
-    made = {"sent"}
-    with client.connect(address) as stream:
-        stream.sendall(b"PUT /tip HTTP/1.1\r\nContent-Length: 4\r\n\r\nsent")
-        eventually(lambda: os.listdir(inbox), "the upload")
-        time.sleep(1)
-        with suppress(FileExistsError), open(inbox / "tip", "x") as file:
-            file.write("local")
-            made.add("local")
-        assert read_all(stream).startswith(b"HTTP/1.1 200")
-    assert set(take(inbox).values()) == made
+    assert status_of(client, address, "/.upload/one", *form('filename="tip"\r\n\r\n1\r\n')) == 200
+    [first] = take(inbox)
+    # The form's next file would get that very name.
+    (inbox / first).write_text("earlier")
+    with ThreadPoolExecutor() as pool:
+        second = form('filename="tip"\r\n\r\n2\r\n')
+        sent = pool.submit(status_of, client, address, "/.upload/one", *second)
+        eventually(lambda: is_locked(inbox), "the rename")
+        time.sleep(0.5)
+        with open(inbox / "tip", "x") as file:
+            file.write("meanwhile")
+    assert sent.result() == 200
+    assert take(inbox) == {first: "earlier", f"{first} (2)": "2", "tip": "meanwhile"}
 
 
 def test_with_no_links_a_job_that_collects_the_inbox_loses_nothing(lab, network, client, inbox):

@@ -189,3 +189,25 @@ def test_nor_is_one_on_a_file_system_with_no_attributes(lab, network, client, in
     poor = [*failing("fsetxattr", None, "error=EOPNOTSUPP"), "-D"]
     send_around_a_restart(lab, network, client, inbox, body_of("", leak="1"), prefix=poor)
     assert names_in(inbox) == ["leak"]
+
+
+@pytest.mark.parametrize("collected", [[], ["1"]])
+@pytest.mark.parametrize("has_attributes", [True, False])
+def test_nor_are_files_of_one_name(lab, network, client, inbox, has_attributes, collected):
+    poor = [] if has_attributes else [*failing("fsetxattr", None, "error=EOPNOTSUPP"), "-D"]
+    drop, address = start(lab, network, inbox, "receive", inbox, "--keep-address", prefix=poor)
+    form = new_form(client, address)
+
+    def send_photos(*texts):
+        body = body_of("", **{f"photo{text}": text for text in texts})
+        send(client, address, form, re.sub(rb"photo\d", b"image.jpg", body))
+
+    send_photos("1", "2", "3")
+    for file in list(inbox.glob("*.jpg")):
+        if file.read_text() in collected:
+            file.unlink()
+    drop.stop()
+    drop.start()
+    eventually(drop.lines, "the URL")
+    send_photos("3", "2", "1")
+    assert sorted(file.read_text() for file in inbox.glob("*.jpg")) == ["1", "2", "3"]
