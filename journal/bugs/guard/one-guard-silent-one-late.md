@@ -15,9 +15,15 @@ The late guard has never carried the load, so it is also held to what the silent
 The first form dialled the third whenever the node's own cells could not explain the delay. A model tester then filled a host's line from another program, and it dialled its third in 9 runs of 9. In four, visitors' downloads from a second host did the filling.
 So TCP must now show no queue on the late guard's link, and that guard must be 150 ms late. None of 3 such runs dialled.
 
-**Open.** That leaves a guard whose *line* is starved, as on seed 13: 11 visits failed there with the first form, and 2,714 do with this one. Pinging the other colour's guard would tell the two lines apart, but would let one colour signal to the other.
+That left a guard whose *line* is starved, as on seed 13: 11 visits failed there with the first form, and 2,714 with this one. Pinging the other colour's guard would tell the two lines apart, but would let one colour signal to the other.
 To allow lateness of twice TCP's queue would have freed that host, but a full line of its own that drops packets shows the same.
+
+**The second fix.** The silent guard is the witness. A stopped process's kernel still accepts a connection, and a dead one's refuses it. If four in a row are within 25 ms of that guard's quickest, while the other stays late, the host's own line is clear.
+That guard is of the same colour, knows the address already, and cannot make a full line seem clear. Seed 13 then fails 7.
+A host also did not notice that its idle second guard had frozen, and failed a trial of it every 5 s. A failed trial now prompts a probe.
+
+**Open.** A guard whose machine is cut off answers nothing, and is no witness. Nor is one behind a proxy.
 
 **Cost.** To reach the third guard, an attacker had to silence two. Now it can silence one and delay the other.
 
-**Tests.** `StarvedGuard.IsLeftForTheThirdWhileTheOtherIsSilent` and `NoCrowdMakesAHostDialItsThirdWhileItsSecondIsDown`, `ADelayOnItsLineMakesNoHostDialItsThirdWhileItsSecondIsDown`, and two in `PinChoiceTest`. Expected to fail: `StarvedGuard.WhoseLineIsSlowCanKeepAHostWhoseOtherGuardIsSilent`.
+**Tests.** In `StarvedGuard`: `IsLeftForTheThirdWhileTheOtherIsSilent`, `WhoseLineIsSlowIsLeftForTheThirdWhileTheOtherIsFrozenOrDead`, `IsLeftForTheThirdOnceATrialHasFoundTheOtherSilent`, `NoCrowdMakesAHostDialItsThirdWhileItsSecondIsDown`, and `ADelayOnItsLineMakesNoHostDialItsThirdWhileItsSecondIsDown` and `…IsFrozen`. Two in `PinChoiceTest`. Expected to fail: `StarvedGuard.WhoseLineIsSlowCanKeepAHostWhoseOtherGuardIsCutOff`.
