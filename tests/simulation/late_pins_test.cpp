@@ -175,6 +175,18 @@ TEST(AHost, TakesItsPointsFromAGuardWhoseQueueGrowsJustAfterItWasLeft) {
   EXPECT_GT(pins.dials_to_points, 0);
 }
 
+TEST(AClient, LeavesAFrozenGuardWithinThreeQuartersOfASecond) {
+  SmallNetwork network(1);
+  const Secret& service = network.services[0];
+  ASSERT_EQ(network.visit(1), 1);
+  network.run_for(20s);
+  Member& guard = network.clients_guard(service);
+  guard.process->freeze(true);
+  network.call(service, 200, [](Call&) {});
+  network.run_for(750ms);
+  EXPECT_NE(&network.clients_guard(service), &guard);
+}
+
 // A known issue. An attacker's delay looks like any other.
 TEST(AHost, CanBeMovedToItsSecondGuardByWhoeverDelaysItsFirst) {
   LatePins pins(Role::kHost);

@@ -225,6 +225,19 @@ TEST(StarvedGuard, IsLeftWithinThreeSecondsUnderALoad) {
   }
 }
 
+TEST(StarvedGuard, IsLeftSoonThoughTheOtherWasLateForItsFirstTrial) {
+  for (std::uint64_t seed = 1; seed <= seeds(4); ++seed) {
+    LoadedHost host(seed);
+    host.download(200, 8s);
+    const Duration usual = host.guards[1]->node.machine.hardware().delay;
+    for (const std::size_t place : {0, 1}) host.delay(place, 200ms);
+    host.download(200, 1700ms);
+    host.delay(1, usual);
+    host.download(200, 3s);
+    EXPECT_TRUE(host.uses(1)) << "seed " << seed;
+  }
+}
+
 TEST(StarvedGuard, IsNotLeftAfterADelayThatWasOverInASecondAndAHalf) {
   for (std::uint64_t seed = 1; seed <= seeds(3); ++seed) {
     LoadedHost host(seed);
