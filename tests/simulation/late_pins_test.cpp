@@ -27,15 +27,6 @@ class LatePins {
     paths_.clear();
     return network_.visit(count);
   }
-  // Two a second, for up to 10 s.
-  void visit_until_hosts_guard_is(const NodeId& guard) {
-    const Secret& service = network_.services[0];
-    for (int step = 0; step < 200 && network_.hosts_guard(service).history.id != guard; ++step) {
-      if (step % 10 == 0)
-        network_.call(service, static_cast<std::uint8_t>(200 + step / 10), [](Call&) {});
-      wait(50ms);
-    }
-  }
   // At that position, in the last call of `visit`.
   std::vector<NodeId> used(std::size_t hop) const {
     std::vector<NodeId> relays;
@@ -161,18 +152,6 @@ TEST(AHost, KeepsItsPointsBehindAGuardThatIsALittleLateUntilThatFallsSilent) {
   pins.wait(5s);
   EXPECT_GT(pins.dials_to_points, 0);
   EXPECT_EQ(pins.visit(10), 10);
-}
-
-TEST(AHost, TakesItsPointsFromAGuardWhoseQueueGrowsJustAfterItWasLeft) {
-  LatePins pins(Role::kHost);
-  pins.freeze_authority();
-  pins.dials_to_points = 0;
-  pins.set_delay(pins.guards[0], 200ms);
-  pins.visit_until_hosts_guard_is(pins.guards[1]);
-  ASSERT_EQ(pins.dials_to_points, 0);
-  pins.set_delay(pins.guards[0], 600ms);
-  pins.wait(2s);
-  EXPECT_GT(pins.dials_to_points, 0);
 }
 
 TEST(AClient, LeavesAFrozenGuardWithinThreeQuartersOfASecond) {

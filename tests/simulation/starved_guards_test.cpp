@@ -238,6 +238,26 @@ TEST(StarvedGuard, IsLeftSoonThoughTheOtherWasLateForItsFirstTrial) {
   }
 }
 
+// Under a load, since only a host that has tested its line leaves before the queue has grown.
+TEST(StarvedGuard, LosesItsHostsPointsIfItsQueueGrowsJustAfterItWasLeft) {
+  for (std::uint64_t seed = 1; seed <= seeds(3); ++seed) {
+    const auto dials_to_points = std::make_shared<int>();
+    LoadedHost host(seed);
+    host.freeze_authority();
+    host.download(200, 8s);
+    inside<Host>(host.network.host).origin().on_path = [=](Colour, const auto& role, const auto&) {
+      if (std::holds_alternative<wire::ToIntroPoint>(role)) ++*dials_to_points;
+    };
+    host.delay(0, 150ms);
+    for (int step = 0; step < 50 && !host.uses(1); ++step) host.download(200, 100ms);
+    ASSERT_TRUE(host.uses(1)) << "seed " << seed;
+    ASSERT_EQ(*dials_to_points, 0) << "seed " << seed;
+    host.delay(0, 700ms);
+    host.download(200, 1s);
+    EXPECT_GT(*dials_to_points, 0) << "seed " << seed;
+  }
+}
+
 TEST(StarvedGuard, IsNotLeftAfterADelayThatWasOverInASecondAndAHalf) {
   for (std::uint64_t seed = 1; seed <= seeds(3); ++seed) {
     LoadedHost host(seed);
