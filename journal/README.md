@@ -40,6 +40,7 @@ and what went wrong. Today's figures are under `docs/`.
 | [event-loop](event-loop.md) | epoll against Asio and io_uring, and one thread against several |
 | [busy-relay](busy-relay.md) | Why a relay slowed with thousands of busy circuits |
 | [cold-wake-ups](cold-wake-ups.md) | What a wake-up costs, comparing builds on a busy machine, and a host that copied its status |
+| [wake-ups](wake-ups.md) | The floor of a relay's CPU, why batches gain nothing, huge pages, and why relays were still dialling |
 | [cpu](cpu.md) | Profiles of a visit and of bulk data, and what limits them |
 | [pages-on-real-lines](pages-on-real-lines.md) | BBR against cubic, and the floor of a page's time |
 | [second-circuit](second-circuit.md) | Two circuits for a transfer, against leaving a slow one |
@@ -77,6 +78,7 @@ and what went wrong. Today's figures are under `docs/`.
 | [wider-quorums](wider-quorums.md) | Seven seats in place of marks, farewells and memos |
 | [reading-seats](reading-seats.md) | One rule for catching up, checkers that do not know it, and nine seats after all |
 | [directory-costs](directory-costs.md) | Descriptor sizes, lookups, the store and tolls |
+| [publishing-through-a-hub](publishing-through-a-hub.md) | What a publication and its audits cost, and one circuit for all the seats |
 | [lookup-stems](lookup-stems.md) | One stem for a lookup, against one for each directory |
 | [upkeep-that-yields](upkeep-that-yields.md) | One gate for a host's publishing, audits and spare points |
 | [load-0.5.0](load-0.5.0.md) | Each goal under load on fresh seeds, beside 0.4.1, and why two of the rig's floods failed |
@@ -176,6 +178,8 @@ and what went wrong. Today's figures are under `docs/`.
 | [whole-target-0.5.0](whole-target-0.5.0.md) | The whole target on 450 and 490 workers, with 2% of the relays throttled |
 | [whole-target-0.5.1](whole-target-0.5.1.md) | The same after the work on its tail, with each slow visit traced |
 | [where-the-time-goes](where-the-time-goes.md) | A visit's steps and the machines' time, beside the limit |
+| [slow-visits-by-position](slow-visits-by-position.md) | Recording a slow visit's relays, with nothing logged at any relay |
+| [silent-introductions](silent-introductions.md) | Which introductions still have no answer, and a point that lags |
 | [whole-target-0.4.1](whole-target-0.4.1.md) | 609 machines: it held, and one slow machine cost the goals |
 | [simulation](simulation.md) | The whole network from a seed: where to cut, many threads, causes, and how true it is |
 | [code-reading](code-reading.md) | Model-written readings of the code, against the protocol and the libraries' manuals |
