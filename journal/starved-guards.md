@@ -130,5 +130,6 @@ The ramp of seed 12 was [the roster's doing](bugs/guard/crowd-has-guard-marked-d
 
 ## What is left
 
-- On real processes, a host with one loop or three stayed with a guard that was stopped for 0.15 to 0.45 s at a time. Every visit was served, about 0.15 s later. Rationing was not why. We guess that echoes fall into step with the stalls, so that no 2 s are late throughout.
+- [Leaving a late pin sooner](quicker-moves.md) has what came next, with the traces of seeds 13, 21 and 309.
+- On real processes, a host with one loop or three stayed with a guard that was stopped for 0.15 to 0.45 s at a time. Every visit was served, about 0.15 s later. That is [since fixed](bugs/guard/host-stays-with-short-stalls.md).
 - Nothing tells a guard's full line from the node's own without using another guard.
