@@ -479,7 +479,10 @@ void Visit::heed_signal(Try& entry, Attempt::Late late) {
   entry.due = now;
   auto live = std::ranges::count_if(tries_, [now](const Try& other) { return other.due > now; });
   held_up_ = &entry;
-  while (live++ < kAttemptsAfterSignal && points_.best(now, true) && step_.hedge_now() > 0) {
+  for (; live < kAttemptsAfterSignal; ++live) {
+    const auto next = points_.best(now, true);
+    // A point that is marked as late is only a last resort.
+    if (!next || (live > 0 && port_->is_late(next->point.relay)) || step_.hedge_now() == 0) break;
   }
   held_up_ = nullptr;
   plan();

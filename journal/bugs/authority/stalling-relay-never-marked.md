@@ -10,6 +10,6 @@
 
 **What failed.** At first a beat within 100 ms of the last lowered no score. Another model tester showed that a queue on a guard's line, which a visitor can cause, bunches its beats, and so decided whether it was marked. Scores now follow only from the order of beats, as before.
 
-**Still open.** On 4 seeds of 24 a client sends one or two introductions to a point in the first seconds after its mark has settled. That is untraced. `NoVisitCrossesAMarkedPointInAnyRole` now waits 7 s more, and its old timing is the expected failure `APointCanGetAnIntroductionJustAfterItsMarkHasSettled`. With the wait, 1 seed of 24 still fails, also untraced.
+**What was left.** On 4 seeds of 24 a client still sent an introduction to a marked point. That was [another bug](../client/marked-point-gets-a-hedge.md).
 
 **Test.** `LateRelaysTest.ASecondBeatAtTheEndOfEachStallHidesNothing`, and `BeatsThatAQueueHasBunchedMarkNoGuard` for the first form.

@@ -87,6 +87,7 @@ class MockNetwork {
   LookupResult::Outcome absence = LookupResult::Outcome::kNotFound;
   // When something is.
   LookupResult::Outcome presence = LookupResult::Outcome::kFound;
+  std::optional<NodeId> marked;
   bool ready = true;
   bool request_sent = false;
   bool overloaded = false;
@@ -208,6 +209,7 @@ class MockNetwork {
     OwnPath own_path() override { return overloaded() ? OwnPath::kCongested : OwnPath::kSound; }
     bool strained() override { return network_.strained; }
     bool has_left(const NodeId& /*relay*/) override { return network_.relays_have_left; }
+    bool is_late(const NodeId& relay) override { return network_.marked == relay; }
     Hedger& hedger() override { return hedger_; }
     std::optional<Fetched> cached() override { return network_.cached; }
 

@@ -58,6 +58,15 @@ TEST_F(VisitTest, AHostThatIsCalledLateIsTriedAtOnceAtTwoOtherPoints) {
   EXPECT_EQ(std::tuple(lookups, points_tried.size(), suspicions), std::tuple(1, 3, 0));
 }
 
+TEST_F(VisitTest, AMarkedPointIsSparedAHedgeThatAnotherHasTaken) {
+  marked = NodeId{{1}};
+  std::get<DescriptorContents>(published->reading).instances.front().points.front().relay = *marked;
+  first(Fate::kLateHost);
+  run();
+  EXPECT_TRUE(met());
+  EXPECT_EQ(std::set(points_tried.begin(), points_tried.end()), (std::set{2, 3}));
+}
+
 TEST(LateSignal, NoneStartsAnAttemptOutsideTheBudget) {
   for (const Fate fate : {Fate::kLateMiddle, Fate::kLateHost}) {
     MockNetwork network;
