@@ -55,6 +55,7 @@ and what went wrong. Today's figures are under `docs/`.
 | [silent-relays](silent-relays.md) | Noticing a relay that has gone silent |
 | [late-signals](late-signals.md) | A hop that says its next link is late, one owner of hedges, and replacing a slow point |
 | [late-marks](late-marks.md) | The authorities' mark on a relay that keeps being late, and when a guard can safely have one |
+| [room-elsewhere](room-elsewhere.md) | Shedding early on a starved machine, and why the shared window stays as it is |
 | [pin-health](pin-health.md) | One judge of each guard and vanguard, and leaving a late one without a leak |
 | [slow-relays-0.5.0](slow-relays-0.5.0.md) | Each goal for slow and silent relays against its figure, and a client's cost at each roster entry |
 | [lasting-overload](lasting-overload.md) | Why an overload lasts, the cures with their numbers, and what is left |
