@@ -147,8 +147,7 @@ void Contact::met(Meeting& meeting) {
     leaving_visit_.reset();
     settle_soon();
   };
-  tunnel_->hedge_requests(
-      [this] { return visits_.origin().roster().has_started(Capability::kFixes2) && may_hedge(); });
+  tunnel_->on_overdue = [this] { hedge_request(); };
   tunnel_->on_slow = [this] { seek_second_circuit(); };
   tunnel_->on_clogged = [this] { leave_clogged_circuit(); };
   tunnel_->on_needs_circuit = [this] { resume(Visit::Run::kDraining); };
@@ -280,6 +279,22 @@ bool Contact::link_to_guard_is_full() {
 bool Contact::may_hedge() {
   if (is_resuming() || second_visit_ || leaving_visit_ || link_to_guard_is_full()) return false;
   return visits_.origin().hedger(other(colour_of(visitor_.service))).allow(second_circuits_);
+}
+
+// A resume goes ahead of new visits, and in a full network every request is overdue. A client that
+// has been idle knows nothing of that, so it first asks its guard.
+void Contact::hedge_request() {
+  Origin& origin = visits_.origin();
+  const Colour colour = other(colour_of(visitor_.service));
+  if (!origin.roster().has_started(Capability::kFixes2) || origin.strained(colour)) return;
+  const auto trunk = origin.guard_trunk(colour);
+  if (!trunk) return;
+  // The echo tells the origin of any queue or lottery there.
+  trunk->time_queue(lifetime_.guard([this, colour](Duration /*queued*/) {
+    if (visits_.origin().own_path(colour) == OwnPath::kSound && tunnel_->could_hedge() &&
+        may_hedge())
+      tunnel_->hedge();
+  }));
 }
 
 void Contact::seek_second_circuit() {

@@ -57,6 +57,7 @@ class Contact {
   void stop_resuming();
   bool link_to_guard_is_full();
   bool may_hedge();
+  void hedge_request();
   void seek_second_circuit();
   void leave_clogged_circuit();
   void move_to(Meeting& meeting);

@@ -338,6 +338,7 @@ void Session::watch() {
     if (action == Action::kDismiss) dismiss();
     if (action == Action::kHangUp) line_.hang_up();
     if (action == Action::kPing) line_.send(wire::frame::Ping{});
+    if (action == Action::kReportOverdue) later([this] { on_overdue(); });
     if (action == Action::kStopAsking) later([this] { on_recovered(); });
     if (action == Action::kAskForCircuit) {
       line_.suspect();

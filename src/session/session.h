@@ -28,6 +28,7 @@ class Session final : private Line::Owner, private Stream::Owner {
   Callback<> on_idle;
   Callback<> on_closed;
   Callback<> on_ended;
+  Callback<> on_overdue;
   Callback<> on_needs_circuit;
   Callback<> on_recovered;
   Callback<> on_slow;
@@ -57,7 +58,8 @@ class Session final : private Line::Owner, private Stream::Owner {
   void add_circuit(std::unique_ptr<Carrier> carrier, CipherPair ciphers) {
     line_.add(std::move(carrier), std::move(ciphers));
   }
-  void hedge_requests(std::function<bool()> may) { watchdog_.may_hedge = std::move(may); }
+  bool could_hedge() const { return watchdog_.could_hedge(); }
+  void hedge() { watchdog_.hedge(), wake(); }
   void allow_purges() { line_.send(wire::UnknownKind{wire::kPurgeKind, {}}); }
   void count_as_moved() { line_.count_as_moved(); }
   bool accepts_streams() const;

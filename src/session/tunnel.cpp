@@ -93,6 +93,7 @@ ClientTunnel::ClientTunnel(Scheduler& scheduler, SessionBudget& budget,
   session_->on_skippable = [this](const wire::UnknownKind& frame) {
     if (const auto proof = body_of<wire::KeyProof>(frame)) on_proof(*proof);
   };
+  session_->on_overdue = [this] { on_overdue(); };
   session_->on_slow = [this] { on_slow(); };
   session_->on_clogged = [this] { on_clogged(); };
   session_->on_recovered = [this] { on_recovered(); };
@@ -103,10 +104,8 @@ void ClientTunnel::add_circuit(std::unique_ptr<Circuit> circuit, Established est
                         std::move(established.transport.ciphers));
 }
 
-void ClientTunnel::hedge_requests(std::function<bool()> may) {
-  session_->hedge_requests(std::move(may));
-}
-
+bool ClientTunnel::could_hedge() const { return session_->could_hedge(); }
+void ClientTunnel::hedge() { session_->hedge(); }
 void ClientTunnel::allow_purges() { session_->allow_purges(); }
 bool ClientTunnel::is_backlogged() const { return session_->is_backlogged(); }
 std::optional<Time> ClientTunnel::last_heard() const { return session_->last_heard(); }

@@ -83,6 +83,8 @@ class ClientTunnel final : public Tunnel {
   // to `resume`, or until `on_recovered` or `on_closed`; on kUnknownSession, `end`. The session
   // bounds how often this comes.
   Callback<> on_needs_circuit;
+  // A request's acknowledgement is overdue.
+  Callback<> on_overdue;
   // The old circuit has spoken after all, so drop those attempts.
   Callback<> on_recovered;
   // A transfer is held up by its path. It comes each second while that lasts.
@@ -96,9 +98,10 @@ class ClientTunnel final : public Tunnel {
   // Unverified, and perhaps unasked for. It must not destroy the tunnel.
   Callback<const wire::KeyProof&> on_proof;
 
-  // `may` is asked when a request's acknowledgement is overdue. If so, `on_needs_circuit` comes
+  // Whether the request of `on_overdue` still waits. If so, `hedge` brings `on_needs_circuit`
   // before the circuit seems lost.
-  void hedge_requests(std::function<bool()> may);
+  bool could_hedge() const;
+  void hedge();
   // As `resume`, but the session uses this circuit beside the one that it has.
   void add_circuit(std::unique_ptr<Circuit> circuit, Established established);
 

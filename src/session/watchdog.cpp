@@ -45,7 +45,7 @@ void Watchdog::heard(Time now) {
   last_heard_ = now;
   const bool seemed_lost = std::exchange(lost_since_, std::nullopt).has_value();
   unproven_moves_ = 0;
-  hedge_weighed_ = false;
+  hedge_ = Hedge::kNotDue;
   if (!std::exchange(asking_, false)) return;
   recovered_ = true;
   if (seemed_lost) {
@@ -95,12 +95,9 @@ Time Watchdog::host_limit(Time now, const Facts& facts) {
   return *lost_since_ + kHostWaitsForResume;
 }
 
-bool Watchdog::wants_hedge(Time now, const Facts& facts) {
-  if (!facts.request_overdue || hedge_weighed_ || false_alarms_ > 0 || asking_) return false;
-  if (!reached(now, quiet_since_ + std::max(*facts.request_overdue, kLeastWaitForHedge)))
-    return false;
-  hedge_weighed_ = true;
-  return may_hedge();
+bool Watchdog::is_overdue(Time now, const Facts& facts) {
+  return facts.request_overdue && false_alarms_ == 0 && !asking_ &&
+         reached(now, quiet_since_ + std::max(*facts.request_overdue, kLeastWaitForHedge));
 }
 
 Watchdog::Action Watchdog::poll_client(Time now, const Facts& facts) {
@@ -119,9 +116,13 @@ Watchdog::Action Watchdog::poll_client(Time now, const Facts& facts) {
   if (lost_since_ && !on_trial && reached(now, *lost_since_ + kResumeWithin))
     return Action::kGiveUp;
 
-  const bool may_ask = free_ask_ || asks_.wait(now) == 0s;
-  if (lost ? !asking_ && (may_ask || reached(now, now + asks_.wait(now)))
-           : may_ask && wants_hedge(now, facts)) {
+  if (!lost && hedge_ == Hedge::kNotDue && is_overdue(now, facts)) {
+    hedge_ = Hedge::kReported;
+    return Action::kReportOverdue;
+  }
+  const bool wants_circuit = lost || hedge_ == Hedge::kAllowed;
+  if (wants_circuit && !asking_ && (free_ask_ || reached(now, now + asks_.wait(now)))) {
+    hedge_ = Hedge::kOver;
     if (!std::exchange(free_ask_, false)) asks_.spend(now);
     asking_ = true;
     return Action::kAskForCircuit;
@@ -129,7 +130,7 @@ Watchdog::Action Watchdog::poll_client(Time now, const Facts& facts) {
   const Duration gap = doubled(kFirstPing, pings_, kSlowestPing);
   if (!lost && !facts.owed && reached(now, quiet_since_ + gap)) {
     pings_ = std::min(pings_ + 1, kMostDoublings);
-    hedge_weighed_ = true;
+    hedge_ = Hedge::kOver;
     return Action::kPing;
   }
   return Action::kWait;

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <algorithm>
-#include <functional>
 #include <optional>
 #include <utility>
 
@@ -34,12 +33,18 @@ class Watchdog {
     // RoundTrip::overdue.
     std::optional<Duration> request_overdue;
   };
-  enum class Action { kWait, kPing, kAskForCircuit, kStopAsking, kDismiss, kHangUp, kGiveUp };
+  enum class Action {
+    kWait,
+    kPing,
+    kReportOverdue,
+    kAskForCircuit,
+    kStopAsking,
+    kDismiss,
+    kHangUp,
+    kGiveUp
+  };
 
   Watchdog(Side side, Time now);
-
-  // Asked once for each overdue request. If so, it asks for a circuit before this one seems lost.
-  std::function<bool()> may_hedge = [] { return false; };
 
   // An authentic payload has come.
   void heard(Time now);
@@ -50,6 +55,10 @@ class Watchdog {
   void moved(Time now);
   // The application has opened a stream. A new visitor would get a circuit for that, so this does.
   void opened() { free_ask_ = true; }
+  // Whether the request of kReportOverdue still waits, and no circuit has been asked for.
+  bool could_hedge() const { return hedge_ == Hedge::kReported && !asking_; }
+  // If so, it asks for one before this one seems lost.
+  void hedge() { hedge_ = could_hedge() ? Hedge::kAllowed : hedge_; }
   // A hello has asked to resume, so the client is there though it may not have been heard.
   void asked_to_resume(Time now) { first_word_by_ = std::max(first_word_by_, now + kResumeWithin); }
   // The search for a circuit has had setbacks, so a new visit would do better than to join it.
@@ -63,7 +72,7 @@ class Watchdog {
 
  private:
   Action poll_client(Time now, const Facts& facts);
-  bool wants_hedge(Time now, const Facts& facts);
+  bool is_overdue(Time now, const Facts& facts);
   Time host_limit(Time now, const Facts& facts);
   // Whether `time` has come. If not, the deadline is no later than that.
   bool reached(Time now, Time time);
@@ -91,8 +100,9 @@ class Watchdog {
   bool free_ask_ = false;
   bool asking_ = false;
   bool recovered_ = false;
-  // The present wait for an answer has had its chance of a hedge, or is only for a ping.
-  bool hedge_weighed_ = false;
+  // For the present wait for an answer. A ping's is over from the start.
+  enum class Hedge : std::uint8_t { kNotDue, kReported, kAllowed, kOver };
+  Hedge hedge_ = Hedge::kNotDue;
 };
 
 }  // namespace lh::session

@@ -13,7 +13,10 @@ class RequestHedge : public testing::Test {
  protected:
   // The session has been used, and is idle.
   RequestHedge() {
-    world_.client->hedge_requests([this] { return ++weighed_, allowed_; });
+    world_.client->on_overdue = [this] {
+      ++weighed_;
+      if (allowed_) world_.client->hedge();
+    };
     world_.open().visitor.crash();
     world_.clock.advance(1min);
   }
@@ -54,6 +57,18 @@ TEST_F(RequestHedge, IfNoneIsAllowedTheSessionStillResumes) {
   EXPECT_GE(waited, 750ms);
   EXPECT_LT(waited, 900ms);
   EXPECT_EQ(weighed_, 1);
+}
+
+TEST_F(RequestHedge, OneThatIsAllowedAfterTheAnswerAsksForNothing) {
+  allowed_ = false;
+  world_.circuit->freeze();
+  request();
+  world_.run_until([this] { return weighed_ == 1; });
+  world_.circuit->thaw();
+  world_.run_until([this] { return !world_.client->could_hedge(); });
+  world_.client->hedge();
+  world_.clock.advance(1s);
+  EXPECT_THAT(world_.asks, IsEmpty());
 }
 
 TEST_F(RequestHedge, ASlowBackendIsNoSlowPath) {
