@@ -72,6 +72,9 @@ We did not find how the hedges cost so much: the one seed that we traced had as 
 
 ## What is left
 
+With the same day's other changes too (f67b3f94), `starved-machines` has a p99 of 2.50, 2.35, 2.10 and 3.80 s on seeds 5 to 8. Every seed's worst slice is its first.
+
+- **In seed 8, 197 slow visits still met a struck middle on a host's way to its point,** and 47 in seed 7. That is not traced.
 - A first request that needs its hedge still ends at 2.1 to 2.5 s: the meeting, 0.7 s of waiting, 0.4 to meet again and 0.35 for the request. A quicker one would have to begin before anything is overdue.
 - A request's patience grows with a slow vanguard's own handshakes, to over 1 s.
 - A host hears that a rendezvous point is late long before its visitor gives up on it, and does not say so. That is about 10 slow visits in a seed. It was not tried.
