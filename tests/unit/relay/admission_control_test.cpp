@@ -4,6 +4,9 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include <numeric>
+#include <ranges>
+
 #include "support/manual_scheduler.h"
 
 namespace lh {
@@ -202,6 +205,91 @@ TEST_F(AdmissionControlTest, LatenessAndOneLiarDoNotKeepAPriceUp) {
   answer_ = [this] { return Sample{.queue = polls_ % 8 == 0 ? 1s : 0s, .late = 1s}; };
   priced_share(3min);
   EXPECT_EQ(priced_share(1min), 0);
+}
+
+TEST_F(AdmissionControlTest, AFewStarvedMachinesTurnNobodyAway) {
+  Random random(1);
+  answer_ = [&] { return random.below(20) == 0 ? Sample{.queue = 2s, .late = 1s} : Sample{}; };
+  EXPECT_EQ(priced_share(10h), 0);
+}
+
+TEST_F(AdmissionControlTest, NorDoAFifthThatLieKeepALotteryUp) {
+  every_middle_says(300ms);
+  ASSERT_EQ(priced_share(30s), 1);
+  Random random(1);
+  answer_ = [&] { return Sample{.queue = random.below(5) == 0 ? 10s : 0s}; };
+  priced_share(3min);
+  EXPECT_EQ(priced_share(1min), 0);
+}
+
+// Guards that share one network, whose delays are like those of `stays-overloaded`. A visit's load
+// comes over the seconds after it has won, and a middle's word of its queue is older still.
+class LotteryLoop : public testing::Test {
+ protected:
+  static constexpr int kGuards = 40;
+  static constexpr Duration kStep = 250ms;
+
+  LotteryLoop() {
+    for (int i = 0; i < kGuards; ++i) guards_.emplace_back(*this);
+  }
+
+  // The least and the most that is admitted meanwhile. All are in capacities.
+  std::pair<double, double> offer(double load, Duration span) {
+    std::vector<double> admitted;
+    for (Duration passed{}; passed < span; passed += kStep) {
+      double share = 0;
+      for (Guard& guard : guards_) {
+        if (queue() >= wire::kFull) guard.control.alarm();
+        guard.replies.remove_if([](const Timer& timer) { return !timer.running(); });
+        share += 1 - static_cast<double>(guard.control.terms().least_luck) / wire::kLucks;
+      }
+      admitted.push_back(load * share / kGuards);
+      past_.push_front(admitted.back());
+      past_.pop_back();
+      clock_.advance(kStep);
+    }
+    return {std::ranges::min(admitted), std::ranges::max(admitted)};
+  }
+
+ private:
+  struct Guard {
+    explicit Guard(LotteryLoop& loop)
+        : control(loop.clock_, [this, &loop] {
+            // Some machines are fuller than others.
+            const Duration queue = loop.random_.between(loop.queue() / 4, loop.queue() * 7 / 4);
+            replies.emplace_back(loop.clock_).start(50ms, [this, queue, number = ++polls] {
+              control.hear({.number = number, .queue = queue, .answered = true});
+            });
+          }) {}
+    std::uint64_t polls = 0;
+    std::list<Timer> replies;
+    AdmissionControl control;
+  };
+
+  Duration queue() const {
+    const auto felt = past_ | std::views::drop(1s / kStep);
+    const double load = std::reduce(felt.begin(), felt.end()) / static_cast<double>(felt.size());
+    return scaled(80ms, std::min(std::pow(load, 4), 8.0));
+  }
+
+  ManualScheduler clock_;
+  Random random_{1};
+  // What was admitted in each step, the newest first.
+  std::deque<double> past_ = std::deque<double>(8s / kStep, 0.5);
+  std::list<Guard> guards_;
+};
+
+// A known issue: the promise is expected to fail. See journal/damped-lottery.md.
+TEST_F(LotteryLoop, CanSwingAroundTheCapacity) {
+  bool settles = true;
+  for (const double load : {2.0, 4.0, 8.0}) {
+    offer(load, 1min);
+    const auto [least, most] = offer(load, 2min);
+    settles = settles && least > 0.8 && most < 1.25;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(settles), "settles");
+  offer(0.7, 30s);
+  EXPECT_GT(offer(0.7, 1min).first, 0.69);
 }
 
 }  // namespace
