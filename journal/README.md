@@ -57,9 +57,10 @@ and what went wrong. Today's figures are under `docs/`.
 | [late-marks](late-marks.md) | The authorities' mark on a relay that keeps being late, and when a guard can safely have one |
 | [room-elsewhere](room-elsewhere.md) | Shedding early on a starved machine, and why the shared window stays as it is |
 | [pin-health](pin-health.md) | One judge of each guard and vanguard, and leaving a late one without a leak |
+| [quicker-moves](quicker-moves.md) | Leaving a late pin sooner: what held hosts and clients, and why a client's grace stays long |
 | [slow-relays-0.5.0](slow-relays-0.5.0.md) | Each goal for slow and silent relays against its figure, and a client's cost at each roster entry |
 | [lasting-overload](lasting-overload.md) | Why an overload lasts, the cures with their numbers, and what is left |
-| [starved-guards](starved-guards.md) | Why nodes stay with starved guards, the rejected use of both, and the cure that is not yet in |
+| [starved-guards](starved-guards.md) | Why nodes stay with starved guards, the rejected use of both, and the cure |
 
 ## The roster and the directory
 
@@ -97,6 +98,7 @@ and what went wrong. Today's figures are under `docs/`.
 | [toll](toll.md) | What junk pays for a directory's space, and what an honest host then does |
 | [cuts](cuts.md) | Why a cut collapsed a large network: bursts of upkeep, and a measure of lag that missed long queues |
 | [cut-tail](cut-tail.md) | The slow visits across a cut by cause, their roofline, and what quicker hedges cost |
+| [held-up-visits](held-up-visits.md) | The tail after an introduction has left: detours, a hedge for a request, and one rendezvous for hedged hellos |
 | [early-data](early-data.md) | Sending a request before the rendezvous is complete |
 | [isolation](isolation.md) | Keeping one client's visits apart |
 | [session-records](session-records.md) | Resuming a session on a new circuit |

@@ -100,3 +100,32 @@ A client's CPU fell by a fifth from the first run. Reviewing only the roster ent
 
 **A few clients of most crowds joined minutes late, which is new.** About 1,100 were not ready at -50 s, and that number halved only every 30 s. In the first run it fell to none in 40 s, but for its three slow crowds.
 On one machine, with 6% of the relays throttled while 6,000 clients joined, one was over 40 s late with this build and none with f5e1bff0, in one run each. The narrower review is the first suspect. It is not traced, and is in the known issues.
+
+## The whole, after the work on its tail
+
+[One run](whole-target-0.5.1.md) at e876bb07, on 490 workers, on a day when the hypervisor took far less.
+
+| | The limit | Half | 90% | The last |
+|---|---|---|---|---|
+| **Machines:** when its services had all published, s after time 0 | -45 | -40 | -40 | -40 |
+| When its clients had all joined | -45 | -40 | -40 | -30 |
+| The p99 of its visits, s | 0.925 | 1.96 | 2.04 | Over 1% failed |
+| | **The limit** | **Typical** | **From 90 to 99%** | **The slowest 1%** |
+| **Served visits,** mean s: lookup | 0.20 | 0.21 | 0.43 | 1.02 |
+| Introduction | 0.20 | 0.21 | 0.41 | 0.70 |
+| Meeting | 0.175 | 0.18 | 0.23 | 0.70 |
+| Request | 0.35 | 0.36 | 0.43 | 0.72 |
+| **In all** | **0.925** | **0.96** | **1.50** | **3.14** |
+| Tried again | | 0% | 42% | 47% |
+| | | **The quickest 90% of workers** | | **The five last** |
+| **Cores' time:** computing in our code | | 13% | | 13 to 22% |
+| Our system calls | | 5% | | 6 to 8% |
+| Tunnels and interrupts, as a remainder | | 30% | | 2 to 39% |
+| The disk and the rig | | 1% | | 2 to 3% |
+| Waiting for the hypervisor | | 3% | | **16 to 64%** |
+| Waiting for a packet or a timer | | 48% | | 10 to 19% |
+
+**The typical visit is 4% over the limit, and the p99 is 2.2 times it.** Four of the last five machines lost half of their time or more to the hypervisor. The fifth probably had a slow processor.
+
+**What stands in the way.** Three in five of the slow visits had an end or its guard on a starved or faulted machine. A visit cannot go around its own end, and privacy sets how soon it may leave a guard. [The run's account](whole-target-0.5.1.md#the-p99) has the counts.
+Our relays' CPU is [not what is left](wake-ups.md): its floor is under half of today's, but nothing that we tried came nearer, and a worker spends more on carrying packets than on all of our code.
