@@ -38,4 +38,33 @@ The same method at dd447f21, with `--mib 170 --visits 9`, and `--mib 5` on the 5
 
 So a calm visit is no slower, and the 15% did not repeat.
 
+## After the work on the tail
+
+The same method at 707026ae, with `--mib 130 --visits 9`, and `--mib 4` on the 50 ms links. In no run did the virtual CPUs wait as much as 0.1 s for real ones.
+
+| No delay | 0.5.0 | 707026ae |
+|---|---|---|
+| One download, MiB/s: SOCKS | 270, 257, 270 | 236, 249, 259 |
+| The HTTP proxy | 300, 273, 294 | 235, 278, 278 |
+| The C library | 307, 309, 300 | 298, 327, 290 |
+| asyncio | 337, 308, 302 | 275, 315, 327 |
+| A first visit, ms: SOCKS | 7.5, 7.1, 7.4 | 8.4, 8.0, 7.8 |
+| The HTTP proxy | 6.8, 7.9, 8.4 | 8.0, 8.9, 8.0 |
+| The C library | 6.0, 6.6, 7.0 | 7.4, 7.1, 6.9 |
+| asyncio | 8.0, 8.3, 8.7 | 9.0, 8.7, 7.8 |
+| A later connection, ms: SOCKS | 3.6, 3.3, 3.5 | 4.2, 3.9, 3.9 |
+| The other three, over all runs | 2.1 to 3.4 | 2.0 to 3.7 |
+
+| 50 ms links, the range over the ways, in each run | 0.5.0 | 707026ae |
+|---|---|---|
+| A first visit, ms | 964 to 1,070; 963 to 1,073; 963 to 1,019 | 964 to 1,023; 959 to 1,014; 965 to 1,015 |
+| A later connection, ms: SOCKS | 728; 726; 725 | 723; 724; 726 |
+| The other three | 364 to 365; 365; 363 to 365 | 363 to 365; 362 to 364; 362 to 364 |
+| A download, MiB/s | 2.0 to 3.2; 2.2 to 2.9; 2.2 to 2.9 | 2.3 to 3.0; **0.93** to 2.9; 2.3 to 2.9 |
+
+A whole run took 44.1, 46.8 and 46.1 s of processor time with 0.5.0, and 49.8, 48.4 and 46.8 s at 707026ae: 5% more by the medians.
+
+So with no delay there is a small cost. By the medians a first visit takes 0.1 to 0.6 ms longer, and a download is 8% slower through SOCKS and 5% through the HTTP proxy. Only SOCKS was slower in all three pairs of runs on both counts, and three runs are few.
+On 50 ms links visits are no slower, and nor are downloads, with one exception: the HTTP proxy's 0.93 MiB/s in the second run, against 2.9 and 2.8 in the others. That is a median, so at least two of its three turns were that slow. The cause was not looked for.
+
 **Not measured:** a request on a session that has been quiet for over 10 s, which takes one more round trip by count; forwards, `run` and `browse`; and an idle node's memory, now that libgcrypt starts with the loop.
