@@ -39,7 +39,7 @@ class LoadedHost {
         Talker* talker = *std::next(talkers_.begin(), ticks_ % kStreams);
         if (std::ranges::count(network.at_host.talkers, talker) > 0) talker->say(rate * 100);
       });
-      if (++ticks_ % 5 == 0) network.client.process->defer([this] { visit(); });
+      if (++ticks_ % ticks_per_visit == 0) network.client.process->defer([this] { visit(); });
     }
   }
   void set_line(std::size_t place, double kilobytes) {
@@ -55,6 +55,9 @@ class LoadedHost {
   // So that the roster has no say.
   void freeze_authority() { network.cast.members.front().process->freeze(true); }
 
+  // A tick is 100 ms.
+  int ticks_per_visit = 5;
+  int failed_visits = 0;
   std::vector<std::string> log;
   SmallNetwork network;
   const std::vector<Member*> guards = find_guards();
@@ -63,10 +66,11 @@ class LoadedHost {
   static constexpr std::uint8_t kStreams = 8;
 
   void visit() {
-    const Visitor who{{{kStreams, static_cast<std::uint8_t>(ticks_ / 5 % 256),
-                        static_cast<std::uint8_t>(ticks_ / 5 / 256)}},
+    const Visitor who{{{kStreams, static_cast<std::uint8_t>(ticks_ / ticks_per_visit % 256),
+                        static_cast<std::uint8_t>(ticks_ / ticks_per_visit / 256)}},
                       IdentityKey(network.services[0]).public_key()};
     network.calls.push_back(inside<Client>(network.client).connect({who, 80}));
+    network.calls.back()->on_failed = [this](const Failure& /*why*/) { ++failed_visits; };
   }
 
   std::list<Talker*> talkers_;
@@ -160,6 +164,32 @@ TEST(StarvedGuard, CanKeepANodeThatAsksForOverAQuarterOfItsWeight) {
   host.download(800, 10s);
   const bool has_left = host.uses(1);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_left), "has_left");
+}
+
+// The first guard is late only until the host has moved, and the second is starved from then on.
+bool fails_visits_behind_second(std::uint64_t seed) {
+  LoadedHost host(seed);
+  host.freeze_authority();
+  host.ticks_per_visit = 1;
+  host.download(100, 15s);
+  const Duration usual = host.guards[0]->node.machine.hardware().delay;
+  host.delay(0, 200ms);
+  for (int step = 0; step < 8 && !host.uses(1); ++step) host.download(100, 1s);
+  EXPECT_TRUE(host.uses(1)) << "seed " << seed;
+  host.delay(0, usual);
+  host.guards[1]->node.machine.set_line({.packets = 150});
+  host.network.throttle(host.guards[1]->history.id, 24h, 100ms, 35ms);
+  // The first is passed over for a minute at least.
+  host.download(100, 50s);
+  return host.uses(1) && host.failed_visits > 0;
+}
+
+// A known issue. That guard has yet to carry the load promptly, so the load may be why it is late.
+TEST(StarvedGuard, CanKeepAHostThatHasJustMovedToIt) {
+  bool stays = false;
+  for (std::uint64_t seed = 1; seed <= 8 && !stays; ++seed)
+    stays = fails_visits_behind_second(seed);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(stays), "stays");
 }
 
 TEST(StarvedGuard, IsLeftForTheThirdWhileTheOtherIsSilent) {
