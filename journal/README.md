@@ -173,6 +173,7 @@ and what went wrong. Today's figures are under `docs/`.
 | [scale](scale.md) | Thousands of nodes in a process, and what broke |
 | [tenth-with-slow-relays](tenth-with-slow-relays.md) | Whether 45 workers carry a tenth of the target |
 | [fork-pacer](fork-pacer.md) | One class paces what an origin sends a guard that has refused it |
+| [damped-lottery](damped-lottery.md) | A lottery that swings less, and why it is not in |
 | [who-says-busy](who-says-busy.md) | One class says `busy`, and only of the host's own resources |
 | [late-resumes](late-resumes.md) | Why an overload reset streams, and resumes that outlast a queue |
 | [skipped-counts](skipped-counts.md) | A restarted host counts its revisions from a clock, and names the counts that it skips |

@@ -31,7 +31,7 @@ The fifth row has nearly all of the clients' failures, and most of seed 309's. O
 | Change | Its gain |
 |---|---|
 | A host's wait goes by when its late echoes left (`LateSpell`), and its trial runs during the second half | Seed 4's popular host left its guard at 2.1 s and not 3.2. On seeds 2 and 4, slow visits at hosts' pins fell from 544 to 305 |
-| [The silent guard is a witness for the host's line](bugs/guard/one-guard-silent-one-late.md) | Seed 13 fails 7, from 2,330 |
+| [The silent guard is a witness for the host's line](bugs/guard/one-guard-silent-one-late.md) | Seed 13 failed 7, from 2,330. **It leaked, and has been taken back.** The figures below still have it |
 | A client waits 280 ms and not 450 for a guard whose kernel has its echo | Behind a stalled guard, the median visit of seed 4 went from 1.93 s to 1.80, and those over 2 s from 47 to 33 |
 | A client goes on watching an echo that is owed | Next to nothing: 55 slow visits of 72 became 51 of 64 |
 | [A late vanguard does not hide what the guard carries](bugs/guard/late-vanguard-keeps-host-with-guard.md) | One run's 1,500 failures |

@@ -69,3 +69,24 @@ In the second round, these were read as laxer. All stay.
 | `ANewNode.LeavesAGuard…`, `SlowGuard.AHostThatStays…` | Both are now plain, with 10 s for 6, and 16 seeds for 96 |
 | `PointSetTest.ServicesWithStreams…`, two of `RefusalTest`, two of `IntroPointTest`, two of `DeskTest`, and `ForkQueueTest`'s order | They follow the new lanes, pacer and `busy`. One runs unpaced, so nothing there bounds a paced circuit's tries |
 | `test_a_line_that_ends_in_a_no_break_space_works` | It must now connect, but within the usual wait, and not 15 s |
+
+## After the work on the tail
+
+Two more model testers read those changes, and tried them on real processes.
+
+| Find | Then |
+|---|---|
+| Guessing at TLS records by their size failed whole answers in `browse`, and still doubled a form | Taken back |
+| Made-up addresses repeated after a full disk; a drop doubled a file with no extended attributes | Fixed |
+| Names stayed stale for two minutes after one failed fetch | Fixed for short outages |
+| [Bursts on a host's line reached its third guard](bugs/guard/bursts-reach-the-third-guard.md) | Fixed. No new tester has tried that fix, or those above |
+
+They found no lost tip in 608 under kills, and no doubled request in 1,453. Three leads come from reading alone: a vanguard may tell a host's release by its timing, a refusal may be lost as a host changes circuits, and going back to 0.5.0 after a full disk may repeat addresses.
+
+| Test that was read as laxer | How |
+|---|---|
+| `test_upgrade.py` | It allows one more tag once `fixes2` has started |
+| `AStoredListStaysUnchecked…` | No retry for 50 s, which was the bug, became under 50 a day |
+| `test_browse_tls_forms.py` | With the fix that was taken back went three unit tests, and the cases for TLS 1.2 and for Firefox's HTTP/2 |
+
+`NoVisitCrossesAMarkedPointInAnyRole` has its old timing again, and `IsLeftForTheThirdOnceATrialHasFoundTheOtherSilent` another fault. Neither has had a second reader.

@@ -6,6 +6,7 @@ One machine cannot say: the tail comes from machines that the hypervisor starves
 **It meets three Musts of five. The p99 misses by 0.05 s, and 122 introductions had no answer. Most of the gain may be the machines':** the hypervisor took 1.7% from the median worker, and 10% in 0.5.0's run. One run on each cannot part the two.
 
 `whole-target:slow-490` ran once, at e876bb07, on 499 virtual machines 50 ms apart, with BBR. Traffic crossed tunnels in user space, and processors differ. It took 500 core-hours, and was not void. The cut began 2 s late.
+One of its cures, for a host with one silent guard and one full, has since been [taken back](bugs/guard/bursts-reach-the-third-guard.md).
 Here are [the report](scale/whole-e876bb07.json), [its slices](scale/whole-e876bb07.csv) and [where its time went](where-the-time-goes.md#the-whole-after-the-work-on-its-tail).
 
 | | 0.5.0 | Now | Must | Goal |
@@ -74,7 +75,7 @@ Each entry has its method and its worse runs. Only the first two rows have figur
 |---|---|---|
 | [Hubs and fewer audits](publishing-through-a-hub.md) | A publication takes 126 packets, and not 237. With its audits that is a third at this period of 600 s, but 71% at four hours | A hub can delay one by 15 s |
 | [Less work for idle links](wake-ups.md) | Two fifths fewer calls for `TCP_INFO`, and no time that shows. Batches made relays slower | |
-| [Quicker moves from late pins](quicker-moves.md) | Slow visits at hosts' pins, 544 to 305. Seed 13's failures, 2,330 to 7 | A surge serves 2% fewer |
+| [Quicker moves from late pins](quicker-moves.md) | Slow visits at hosts' pins, 544 to 305 | A surge serves 2% fewer |
 | [Detours round a slow way to a point](held-up-visits.md) | Those slow visits, 305 to 11 | |
 | [A hedge for a request](held-up-visits.md#the-requests-hedge-in-a-surge) | Slow requests on open sessions, 252 to about 30, in its first form | A surge serves up to 2% fewer |
 | [Shedding at a short queue](room-elsewhere.md) | 12% fewer slow visits | A surge serves 3.5% fewer |

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "circuit/line_check.h"
 #include "circuit/pin_trial.h"
 #include "circuit/start_watch.h"
 #include "guard/late_spell.h"
@@ -64,9 +63,8 @@ class Failover {
     Duration backlog{};
     Duration worst{};
     LateSpell spell;
-    // Before a third guard is dialled, and when the one began that passed.
-    std::unique_ptr<LineCheck> line_check;
-    std::optional<Time> line_was_clear;
+    // At any look since it fell late, because the last may fall between two bursts of a load.
+    bool tcp_has_queued = false;
     std::unique_ptr<PinTrial> trial;
     NodeId tried;
     // In cells a second, once that has passed.
@@ -78,8 +76,6 @@ class Failover {
   struct History {
     Time asked = Time::min();
     Time next_trial = Time::min();
-    // Of a guard: its quickest round trip when it last had a link.
-    std::optional<Duration> distance;
     // Of a guard: the test of its room, and how many in a row have fallen short.
     std::unique_ptr<PinTrial> proof;
     int short_proofs = 0;
@@ -93,7 +89,6 @@ class Failover {
   std::uint32_t weight_of(const PinHop& pin) const;
   void asked(Trunk& trunk, Duration own_delay);
   void answered(Trunk& trunk, Duration taken);
-  void note_distances(const NodeId& guard);
   void review_after(const PinHop& pin, Duration wait);
   void review(PinHop pin);
   bool awaits_guard(const PinHop& pin) const;
@@ -103,7 +98,6 @@ class Failover {
   double load_on(const PinHop& pin) const;
   bool may_be_own_doing(const PinHop& pin);
   bool advance(const PinHop& pin);
-  bool check_line(const PinHop& guard, const NodeId& absent);
   bool may_dial(const NodeId& late_guard) const;
   void begin_trial(const PinHop& pin, const RelayInfo& other);
   PinTrial::Terms trial_terms(const PinHop& rival, Duration distance, Duration lateness,

@@ -22,8 +22,6 @@ class LateSpell {
   }
   bool is_on(Time now) const { return seen_ && now < *seen_ + kLongestCalm; }
   Duration length(Time now) const { return is_on(now) ? last_ - first_ : 0s; }
-  // Whether an echo that left then or later was late.
-  bool reaches(Time sent) const { return seen_ && last_ >= sent; }
 
  private:
   Time first_;

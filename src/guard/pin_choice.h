@@ -19,8 +19,6 @@ class PinChoice {
   const PinnedRelays& pinned(Colour colour) const;
   // Null if it is not listed, or is not one of the bridges.
   const RelayInfo* find(const NodeId& guard) const;
-  // Null too if it is banned, or no guard of that colour.
-  const RelayInfo* if_allowed(Colour colour, const NodeId& guard) const;
   bool uses_bridges() const { return !bridges_.empty(); }
 
   // While none answers, the first. Null if the roster lists none of them.
@@ -100,6 +98,7 @@ class PinChoice {
   const RelayInfo* stand_in(const NodeId& guard) const;
   // The guard that has the work of one which is passed over, or null.
   const RelayInfo* yields_to(const NodeId& guard) const;
+  const RelayInfo* if_allowed(Colour colour, const NodeId& guard) const;
   template <class Unfit>
   const RelayInfo* best(Colour colour, const Unfit& unfit) const;
   std::uint32_t first_weight(const RelayInfo& guard) const;

@@ -153,12 +153,6 @@ void Links::probe_afresh(const Peer& peer, std::function<void(bool)> done) {
   });
 }
 
-std::unique_ptr<Socket> Links::connect_only(const Peer& peer, Socket::Connected done) {
-  const std::vector<Endpoint> addresses = allowed_addresses(peer);
-  if (addresses.empty() || dormant_ || !dials_directly()) return nullptr;
-  return Socket::connect(loop_, addresses.front(), std::move(done), options_.source);
-}
-
 Link* Links::established_link(const NodeId& id) const {
   const auto found = by_peer_.find(id);
   return found != by_peer_.end() && found->second->established() ? found->second : nullptr;

@@ -119,8 +119,6 @@ class Links {
   void probe_address(const NodeId& id, const Endpoint& address, std::function<void(bool)> done);
   // The same at any address of that peer. It has no effect on the link that is in use.
   void probe_afresh(const Peer& peer, std::function<void(bool)> done);
-  // TCP's handshake alone, with no link. Null, and `done` never runs, unless it dials directly.
-  std::unique_ptr<Socket> connect_only(const Peer& peer, Socket::Connected done);
 
   // The smoothed and the least round trip to a peer, if there is an open link to it.
   std::optional<Duration> round_trip(const NodeId& id) const;

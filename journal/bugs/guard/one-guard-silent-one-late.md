@@ -18,12 +18,13 @@ So TCP must now show no queue on the late guard's link, and that guard must be 1
 That left a guard whose *line* is starved, as on seed 13: 11 visits failed there with the first form, and 2,714 with this one. Pinging the other colour's guard would tell the two lines apart, but would let one colour signal to the other.
 To allow lateness of twice TCP's queue would have freed that host, but a full line of its own that drops packets shows the same.
 
-**The second fix.** The silent guard is the witness. A stopped process's kernel still accepts a connection, and a dead one's refuses it. If four in a row are within 25 ms of that guard's quickest, while the other stays late, the host's own line is clear.
-That guard is of the same colour, knows the address already, and cannot make a full line seem clear. Seed 13 then fails 7.
+**A second cure, taken back.** The silent guard was the witness. A stopped process's kernel still accepts a connection, and a dead one's refuses it. If four in a row were within 25 ms of that guard's quickest, the host's own line counted as clear. Seed 13 then failed 7, from 2,330.
+But four connections fit into one pause of a load that comes in bursts, and a model tester so [made 7 hosts of 7 dial their third](bursts-reach-the-third-guard.md). It is [a patch](one-guard-silent-one-late.patch), which undoes the commit that added this paragraph. Untried: a connection beside each late echo.
+
 A host also did not notice that its idle second guard had frozen, and failed a trial of it every 5 s. A failed trial now prompts a probe.
 
-**Open.** A guard whose machine is cut off answers nothing, and is no witness. Nor is one behind a proxy.
+**Open.** A late guard whose line is full keeps a host whose other guard is silent.
 
 **Cost.** To reach the third guard, an attacker had to silence two. Now it can silence one and delay the other.
 
-**Tests.** In `StarvedGuard`: `IsLeftForTheThirdWhileTheOtherIsSilent`, `WhoseLineIsSlowIsLeftForTheThirdWhileTheOtherIsFrozenOrDead`, `IsLeftForTheThirdOnceATrialHasFoundTheOtherSilent`, `NoCrowdMakesAHostDialItsThirdWhileItsSecondIsDown`, and `ADelayOnItsLineMakesNoHostDialItsThirdWhileItsSecondIsDown` and `…IsFrozen`. Two in `PinChoiceTest`. Expected to fail: `StarvedGuard.WhoseLineIsSlowCanKeepAHostWhoseOtherGuardIsCutOff`.
+**Tests.** In `StarvedGuard`: `IsLeftForTheThirdWhileTheOtherIsSilent`, `IsLeftForTheThirdOnceATrialHasFoundTheOtherSilent`, `NoCrowdMakesAHostDialItsThirdWhileItsSecondIsDown`, and `ADelayOnItsLineMakesNoHostDialItsThirdWhileItsSecondIsDown` and `…IsFrozen`. Two in `PinChoiceTest`. Expected to fail: `StarvedGuard.WhoseLineIsSlowCanKeepAHostWhoseOtherGuardIsSilent`.

@@ -12,8 +12,6 @@ TEST(LateSpell, IsNoLongerForAQueueThatDrainsSlowly) {
   for (Duration now = 100ms; now < 3s; now += 100ms)
     spell.note(kStart + std::min<Duration>(now - 100ms, 1s), kStart + now);
   EXPECT_EQ(spell.length(kStart + 3s), 1s);
-  EXPECT_TRUE(spell.reaches(kStart + 1s));
-  EXPECT_FALSE(spell.reaches(kStart + 2s));
 }
 
 TEST(LateSpell, OutlastsAShortCalmAndBeginsAgainAfterALongOne) {
