@@ -87,7 +87,7 @@ Each entry has its method and its worse runs. Only the first two rows have figur
 | Those that failed | 0, 6, 1, 2, 1, 1 | 0, 2, 1, 4, 1, 1 |
 | False `busy` on seed 3, for hosts on starved machines | 42 | 52 |
 
-Seeds 1 to 4 were tuned on. **The goal of 2 s there is missed.**
+Seeds 1 to 4 were tuned on. On the fresh seeds 501 to 503, the p99 went from 3.22, 2.17 and 2.53 s to 2.64, 1.96 and 2.06 at 3b6d9105, where seed 13 fails 2,109. **The goal of 2 s there is missed.**
 `stays-overloaded` on seeds 61 and 62 served 150 and 148 a second through its surge, with worst slices of 95 and 97, and broke no promise. Halfway through these changes (81d1f47f) that was 146 and 145, with 102 and 107. Before them, three other seeds had 124 to 147, with 77 to 110.
 
 ## The tenths
